@@ -1001,4 +1001,5 @@ Verdict: sound. Each needs the option or its code. The drills and the differenti
   **Verdict:** awaited.
 - S8: `security/writes_beyond_a_share.py` was marked `race`, and judged only whether a write gave `ENOMEM`. It is now `fixed`: it always starts all 800 threads, uses four kinds of call, lets the cluster return,
   and demands every count and every byte, and a bound on the node's memory. Its disks are larger, to hold the bytes. With `sendfile` it shows what is left.
+- L28: `so_it_does_on_a_node_that_is_writing_the_file_already` and `and_beside_many_other_writers` are unchanged, and have lost their marks as expected failures.
   **Verdict:** awaited.

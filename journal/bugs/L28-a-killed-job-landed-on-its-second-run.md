@@ -39,8 +39,35 @@ A truncation by a machine that had a dirty page of the file itself took 3.5 s in
 A second reviewer had a live program and a killed one write one file, through one descriptor and through two, on a link too slow for the last chance. Only the killed one's writes were dropped (`a_live_program_keeps_its_writes_when_those_of_a_killed_one_are_dropped`).
 The live one's next `fsync` reports that loss, as any descriptor's does. By reading, a live program's *stores* can go with them, with an error, if saving stands still while any program that has the file open for writing is dying, and another machine then saves over the file.
 
+## Every `open` for writing asks
+**How it showed.** A killed child that had yet to end landed on its second run if that run's node was listed as a writer already, or if over four other nodes were.
+
+**Cause.** To save calls, a listed node's `open` did not go to the manager, and the manager asked nobody about a file with many writers.
+
+**Fix.** Each `open` for writing now looks at the list, and has the other writers asked however many they are. If there are over four, they are asked in rounds, one at a time, and each round serves all the opens that came before it began.
+So hundreds of machines that open one log together cost a few rounds.
+
+More opens now depend on each writer, and trying that showed three faults in the asking itself:
+- A writer whose connections stalled held up each `open` for 60 s, and one that was cut off from the manager alone for 2 s. They are now asked as the holder of a token is: by datagram and through the council too.
+  One that is quarantined for a sick link, and still gives no answer, loses its lease.
+- The manager gave a silent writer 2 s, which can be less than is left of its lease. The `open` then came before the loss, and the second run was blamed. It now waits for up to 10 s, and strikes an ended lease off before it notes the `open`.
+- A writer answered while a commit of the killed program's was still on its way. It now waits for that commit's outcome. The program cannot wait for that, but its second run can.
+
+**Tests.** `so_it_does_on_a_node_that_is_writing_the_file_already` and `and_beside_many_other_writers`, which were expected to fail. `a_writer_with_a_sick_link_holds_up_no_second_run_for_long` and
+`a_second_run_waits_for_a_commit_that_was_on_its_way_when_the_first_ended` fail without the second and the third of those cures, by a refused `rename`.
+`a_second_run_does_not_rely_on_answers_from_before_its_open` and `many_writers_that_open_one_file_at_once_wait_little_even_if_one_has_died` guard the rounds.
+
+On seven real nodes, killed children with writes and with stores were run again beside one and five nodes that had the file mapped. Each second run was kept, and took 0.03 s at most, or 1.6 s if it truncated a file of which its own machine had a dirty page.
+With 14 appenders on those nodes, half of which opened the log for each line, no line took over 0.1 s, or over 2 s when a node was killed.
+
+**Cost** (reasoned). An `open` for writing on a listed node takes a question, and a commit if other nodes are listed too. So it now waits while that node is cut off or the shard has no manager, as it does on any other node.
+Beside over four writers it waits for up to two rounds, each as long as its slowest writer takes: about 2 s for one that has just died, 10 s for one that keeps its lease and that no route reaches, and at most a minute for one with a killed program's writes to settle.
+Such an `open` also lets the next save take a mark away, as it does on any other node. No format changes.
+
 ## What is left
-- *Forced.* A commit that had been sent before the standstill can still arrive late, under the same lease, as any call of a killed program can. Only waiting for its answer would rule that out, and then the program could not be killed.
-- *Not tried.* A killed child that has yet to end is not waited for by a node that is listed already, nor by one that writes in place beside over four other writers. It is then one more of the file's concurrent writers.
-  A cure would have each `open` of a shared log ask all of its writers. By reading, pages that the kernel has yet to hand over when saving stands still are missed too.
+- *Tried, and failed.* A second run through a descriptor that was opened before the kill makes no call that the manager hears of until it saves, if its node is listed already. Beside over four other writers its listing asks nobody,
+  since every appender of a shared log is listed anew after each save. `a_killed_child_lands_on_no_save_through_a_descriptor_that_was_being_written_already` shows the first.
+  Having the manager ask before each commit cured that test. But two killed writers of one file then waited for each other for 5 s, and both lost their writes with no fault (`killed_writers_of_one_file_do_not_wait_for_each_other`). So it was taken out.
+- *Forced.* A commit that had been sent before the standstill can still arrive late, on a save through such a descriptor. Only waiting for its answer would rule that out, and then the program could not be killed.
+- *Not tried.* The manager gives up on a writer that keeps its lease after a minute, or after 10 s of silence. By reading, pages that the kernel has yet to hand over when saving stands still are missed too.
 - *Not tried.* A node that returns between a second run's `open` and its first save marks the file, unless that run has emptied it. The manager does not know whether the dropped writes came before that `open`, as in [B11](B11-a-frame-that-was-rendered-again-was-held-back.md).

@@ -11,7 +11,7 @@ use std::time::Duration;
 
 use futures::future::select;
 use larkfs_base::{Instant, LeaseId};
-use larkfs_meta::{Change, Done, Found, Purpose, Query, WriterNote, Writers};
+use larkfs_meta::{Change, Done, Found, ListedWriter, Purpose, Query, WriterNote};
 
 use super::{Order, Session, inode_in};
 use crate::Result;
@@ -80,14 +80,13 @@ impl Session {
     }
 
     /// A program is opening the file for writing, so what it writes mends the losses that the file has had until now.
+    /// It may be a job that is run again, so the manager also has the file's other writers save what killed programs have left.
     pub async fn note_opening(&self, file: &File) {
         let ino = file.ino;
-        if file.listing.lease.get().is_some() {
-            return;
-        }
         self.await_marks(file).await;
         let answer = self.ask(Query::Writers { ino }).await.outcome;
-        if matches!(answer, Ok(Found::Writers(writers)) if writers != Writers::default()) {
+        let is_own = |it: &ListedWriter| Some(it.id()) == self.writer_id();
+        if matches!(answer, Ok(Found::Writers(it)) if it.loss.is_some() || !it.listed.iter().all(is_own)) {
             let note = Change::NoteWriter { ino, note: WriterNote::Opening };
             let (session, order) = (self.by(None), Order::new(ino.shard(), note, Vec::new()));
             self.run_detached(async move { session.submit(order).await }).await;

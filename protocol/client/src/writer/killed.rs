@@ -63,6 +63,12 @@ impl Writer {
         let Some(file) = self.files.file(ino) else { return };
         let _open = self.files.count_open(ino);
         self.save_or_drop_leftovers(&file).await;
+        // Outdated writes whose commit is on its way may yet land. Their program could not wait for that, but the asker can.
+        let may_land = |it: &Batch| it.sent && it.lease.is_none();
+        if file.buffer.borrow().batches.iter().any(may_land) {
+            file.changed.wait_until(|| !file.buffer.borrow().batches.iter().any(may_land)).await;
+            self.give_up_abandoned(&file);
+        }
         if self.files.lost.error(ino).is_some() {
             let _or_too_late =
                 self.session.host().timeout(MARKING_TIME_MAX, self.session.await_marks(&file)).await;

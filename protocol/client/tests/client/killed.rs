@@ -4,7 +4,7 @@ use std::time::Duration;
 
 use larkfs_base::{Bytes, Ino, MIB};
 use larkfs_client::{Access, Client, Handle, Place, Revocation, SetAttr};
-use larkfs_world::World;
+use larkfs_world::{LinkFault, World};
 
 use crate::cluster::{LEASE_ENDS, Workstation, cluster, noise};
 
@@ -163,16 +163,82 @@ fn a_second_run_in_place_waits_for_a_killed_child() {
     run_again_before_a_child_has_ended(11, 1..4);
 }
 
-#[larkfs_bugs::open(L28, "the first run has landed on it")]
 #[test]
 fn so_it_does_on_a_node_that_is_writing_the_file_already() {
     run_again_before_a_child_has_ended(12, 0..1);
 }
 
-#[larkfs_bugs::open(L28, "the first run has landed on it")]
 #[test]
 fn and_beside_many_other_writers() {
     run_again_before_a_child_has_ended(13, 1..6);
+}
+
+/// Another `open` is waiting for a distant writer, and the job's node has answered it before the kill.
+#[test]
+fn a_second_run_does_not_rely_on_answers_from_before_its_open() {
+    let (world, ws) = cluster(17, 12);
+    let ino = ws[0].save(Ino::ROOT, "frame", "saved".into());
+    let (_, others) = replicas_and_others(&ws, ino);
+    let handles = Vec::from_iter(others[..6].iter().map(|it| it.open(ino, Access::Write)));
+    let (writer, handle, fs) = (others[0], handles[0], ws[0].node.client());
+    others[1].computer.set_link_delay(Duration::from_millis(100));
+    let earlier = ws[0].computer.spawn(async move { fs.open(ino, Access::Write).await });
+    world.run_for(Duration::from_millis(20));
+    writer.run(async move |fs| fs.by(JOB).write(handle, Place::At(0), "STALE".into()).await).unwrap();
+    writer.kernel.killed.borrow_mut().insert(JOB);
+    assert!(!earlier.is_ready(), "the case needs the two to overlap");
+    others[6].run(async move |fs| fs.open(ino, Access::Write).await).unwrap();
+    assert_eq!(writer.count("client_commits"), 1, "the killed job's write has not been saved");
+}
+
+/// Each machine starts a job that appends to one log, while all the others are doing so.
+#[test]
+fn many_writers_that_open_one_file_at_once_wait_little_even_if_one_has_died() {
+    for (has_one_died, time_max) in [(false, Duration::from_millis(200)), (true, Duration::from_secs(3))] {
+        let (world, ws) = cluster(18, 24);
+        let ino = ws[0].save(Ino::ROOT, "log", "saved".into());
+        let (_, mut others) = replicas_and_others(&ws, ino);
+        ws.iter().for_each(|it| _ = it.open(ino, Access::Write));
+        others.pop_if(|_| has_one_died).inspect(|it| it.computer.lose_power());
+        let opens = Vec::from_iter(others.iter().map(|it| {
+            let fs = it.node.client();
+            it.computer.spawn(async move { fs.open(ino, Access::Write).await.unwrap() })
+        }));
+        assert!(world.run_until(time_max, || opens.iter().all(|it| it.is_ready())));
+    }
+}
+
+/// The second run makes no call that its manager hears of, until it saves.
+#[larkfs_bugs::open(L28, "the first run has landed on it")]
+#[test]
+fn a_killed_child_lands_on_no_save_through_a_descriptor_that_was_being_written_already() {
+    let (world, ws) = cluster(19, 7);
+    let ino = ws[0].save(Ino::ROOT, "frame", "saved".into());
+    let [again, handle] = [0, 6].map(|node| ws[node].open(ino, Access::Write));
+    ws[6].run(async move |fs| fs.by(JOB).write(handle, Place::At(0), "STALE".into()).await).unwrap();
+    ws[6].kernel.killed.borrow_mut().insert(JOB);
+    ws[0].run(async move |fs| {
+        fs.write(again, Place::At(0), "again".into()).await.and(fs.flush(again, None).await).unwrap()
+    });
+    ws[6].run(async move |fs| close_as_killed(fs.by(JOB), handle).await);
+    assert_is_published(&world, &ws[0], ino);
+}
+
+/// A job that writes one file from several machines is killed on all of them at once.
+#[test]
+fn killed_writers_of_one_file_do_not_wait_for_each_other() {
+    let (world, ws) = cluster(20, 7);
+    let ino = ws[0].save(Ino::ROOT, "frame", "saved".into());
+    let handles = [5, 6].map(|node| (node, ws[node].open(ino, Access::Write)));
+    let ends = handles.map(|(node, handle)| {
+        let fs = ws[node].node.client().by(JOB);
+        ws[node].computer.spawn(async move {
+            fs.write(handle, Place::At(node as u64), "!".into()).await.unwrap();
+            close_as_killed(fs, handle).await
+        })
+    });
+    assert!(world.run_until(Duration::from_secs(1), || ends.iter().all(|it| it.is_ready())), "they wait");
+    assert_eq!(ws[0].read_all(ws[0].open(ino, Access::Read)), "saved!!");
 }
 
 /// A commit that is sent while a call on its node is extending the file takes turns with truncations.
@@ -240,5 +306,48 @@ fn a_live_program_keeps_its_writes_when_those_of_a_killed_one_are_dropped() {
         world.run_for(LEASE_ENDS * 4);
         let found = others[1].read_all(others[1].open(ino, Access::Read));
         assert_eq!(found, b"again\0\0\0\0\0beforeafterlater"[..], "seed {seed}");
+    }
+}
+
+/// Its node answers probes and keeps its lease, but none of its connections works.
+#[test]
+fn a_writer_with_a_sick_link_holds_up_no_second_run_for_long() {
+    for is_killed in [false, true] {
+        let (world, ws) = cluster(22, 12);
+        let ino = ws[0].save(Ino::ROOT, "frame", "saved".into());
+        let (_, others) = replicas_and_others(&ws, ino);
+        let (writer, handle) = (others[0], others[0].open(ino, Access::Write));
+        writer.run(async move |fs| fs.by(JOB).write(handle, Place::At(0), "STALE".into()).await).unwrap();
+        writer.computer.sicken_link(Some(LinkFault::BlocksConnections), Some(LinkFault::BlocksConnections));
+        writer.kernel.killed.borrow_mut().extend(is_killed.then_some(JOB));
+        let took = run_again(&world, others[1], ino, Access::Write);
+        assert!(took < Duration::from_secs(if is_killed { 15 } else { 3 }), "it took {took:?}");
+        if is_killed {
+            writer.computer.heal_link();
+            assert_is_published(&world, others[1], ino);
+        }
+    }
+}
+
+/// The job's node can be asked by datagram, while the commit that it has sent is held up in a connection.
+#[test]
+fn a_second_run_waits_for_a_commit_that_was_on_its_way_when_the_first_ended() {
+    for (delay, access) in
+        [6, 8, 10, 12].into_iter().flat_map(|it| [(it, Access::Write), (it, Access::Truncate)])
+    {
+        let (world, ws) = cluster(23, 12);
+        let ino = ws[0].save(Ino::ROOT, "frame", "saved".into());
+        let (_, others) = replicas_and_others(&ws, ino);
+        let (writer, handle) = (others[0], others[0].open(ino, Access::Write));
+        writer.computer.set_connection_delay(Duration::from_secs(delay));
+        writer.run(async move |fs| {
+            fs.by(JOB).write(handle, Place::At(0), "STALE".into()).await.unwrap();
+            close_as_killed(fs.by(JOB), handle).await;
+            fs.release(handle);
+        });
+        // What has been sent keeps its delay.
+        writer.computer.set_connection_delay(Duration::ZERO);
+        assert!(run_again(&world, others[1], ino, access) < Duration::from_secs(delay));
+        assert_is_published(&world, others[1], ino);
     }
 }
