@@ -64,10 +64,23 @@ With 14 appenders on those nodes, half of which opened the log for each line, no
 Beside over four writers it waits for up to two rounds, each as long as its slowest writer takes: about 2 s for one that has just died, 10 s for one that keeps its lease and that no route reaches, and at most a minute for one with a killed program's writes to settle.
 Such an `open` also lets the next save take a mark away, as it does on any other node. No format changes.
 
+## A node that returns during the second run
+**How it showed.** The first node came back, and dropped the killed job's writes, between the second run's `open` and its first save. That run's `rename` then gave `EIO`.
+
+**Cause.** The `open` had been noted on the absent writer's entry, but the report of the loss made a new mark, as if the writes had come after it.
+
+**Fix.** The report names the lease that was valid at the node's last write to the file, if one was. An `open` is noted on an entry only once its lease has ended, so it came after such writes, and the new mark keeps that note (`shard/src/writers.rs`).
+
+**Test.** `a_second_run_in_place_is_not_blamed_if_the_first_node_returns_before_it_has_saved`, which was expected to fail.
+
+**Cost** (reasoned). A look at the lease for each write. **Format.** Wire: `WriterNote::Lost` has a field. The recording of the disk's types lists it too, but no record holds it.
+
 ## What is left
 - *Tried, and failed.* A second run through a descriptor that was opened before the kill makes no call that the manager hears of until it saves, if its node is listed already. Beside over four other writers its listing asks nobody,
   since every appender of a shared log is listed anew after each save. `a_killed_child_lands_on_no_save_through_a_descriptor_that_was_being_written_already` shows the first.
   Having the manager ask before each commit cured that test. But two killed writers of one file then waited for each other for 5 s, and both lost their writes with no fault (`killed_writers_of_one_file_do_not_wait_for_each_other`). So it was taken out.
 - *Forced.* A commit that had been sent before the standstill can still arrive late, on a save through such a descriptor. Only waiting for its answer would rule that out, and then the program could not be killed.
 - *Not tried.* The manager gives up on a writer that keeps its lease after a minute, or after 10 s of silence. By reading, pages that the kernel has yet to hand over when saving stands still are missed too.
-- *Not tried.* A node that returns between a second run's `open` and its first save marks the file, unless that run has emptied it. The manager does not know whether the dropped writes came before that `open`, as in [B11](B11-a-frame-that-was-rendered-again-was-held-back.md).
+- *Forced,* as in [B11](B11-a-frame-that-was-rendered-again-was-held-back.md). A node that returns between a second run's `open` and its first save still marks the file if it accepted a write after its lease had lapsed.
+  That write may have come before the `open` or after it, and every node has had the same messages either way. In the second order the loss must be reported, and waiting brings no further news.
+  `nor_if_the_first_run_has_gone_on_writing_while_it_was_cut_off` and `but_a_program_mends_no_loss_of_writes_that_came_after_its_open` are those two orders.

@@ -99,6 +99,8 @@ pub(crate) struct File {
     pub earlier_sources: RefCell<Rc<Sources>>,
     /// The same count, as of this node's latest buffered write, if a token vouched for it then.
     pub emptyings_at_write: Cell<Option<u32>>,
+    /// The lease that was valid at that write, if any.
+    pub lease_at_write: Cell<Option<LeaseId>>,
     /// Shared by those who look, and taken whole for a commit. Whoever has a share sees each write
     /// once: in the buffer, or in the manager's answer.
     gate: Budget,
@@ -269,6 +271,7 @@ impl OpenFiles {
             sources: RefCell::default(),
             earlier_sources: RefCell::default(),
             emptyings_at_write: Cell::new(None),
+            lease_at_write: Cell::new(None),
             gate: Budget::new(LOOKS_AT_ONCE_MAX),
             saving: Budget::new(SEGMENTS_IN_FLIGHT_PER_FILE_MAX),
             seniority: Seniority::default(),

@@ -286,6 +286,7 @@ impl Session {
             self.note_dropped_writes(file, self.process());
         }
         file.emptyings_at_write.set(None);
+        file.lease_at_write.set(None);
         self.record_loss(file, error);
         self.fail_handles(file, error);
     }

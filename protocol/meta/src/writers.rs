@@ -57,7 +57,10 @@ pub enum WriterNote {
     /// It has no unsaved writes, and will accept none until it is listed again.
     Saved,
     /// It has dropped writes. This is ignored unless it is still listed, since the file has otherwise been made anew.
-    Lost,
+    Lost {
+        /// A lease that was valid when the last of them had been accepted, if the node knows of one.
+        accepted_under: Option<LeaseId>,
+    },
     /// An `fsync` has failed because the file has lost writes.
     Reported,
 }

@@ -49,10 +49,15 @@ impl Draft<'_> {
                 writers.listed.push(own);
             }
             WriterNote::Saved => writers.listed.retain(|it| it.id() != own.id()),
-            WriterNote::Lost if writers.listed.iter().any(|it| it.id() == own.id()) => {
-                writers.loss = Some(LossMark::default());
+            WriterNote::Lost { accepted_under } => {
+                let Some(listed) = writers.listed.iter().find(|it| it.id() == own.id()) else { return };
+                // An opening that came after the end of their lease came after the writes, however late they are dropped.
+                let is_reopened = listed.mark.is_reopened
+                    && accepted_under.is_some_and(|it| it <= listed.lease)
+                    && writers.loss.is_none_or(|earlier| earlier.is_reopened);
+                writers.loss = Some(LossMark { is_reported: false, is_reopened });
             }
-            WriterNote::Opening | WriterNote::Lost | WriterNote::Reported => {}
+            WriterNote::Opening | WriterNote::Reported => {}
         });
         match note {
             WriterNote::Opening => {
@@ -61,7 +66,7 @@ impl Draft<'_> {
             WriterNote::Reported => {
                 self.change_marks(ino, |mark| Some(LossMark { is_reported: true, ..mark }))
             }
-            WriterNote::Writing | WriterNote::Saved | WriterNote::Lost => {}
+            WriterNote::Writing | WriterNote::Saved | WriterNote::Lost { .. } => {}
         }
         Ok(())
     }

@@ -206,8 +206,8 @@ impl Session {
         loop {
             let (now, kept_until) = (self.host().now(), listing.kept_until.get());
             match self.note_due(file) {
-                Some(WriterNote::Lost) => {
-                    self.send_note(file, WriterNote::Lost).await;
+                Some(note @ WriterNote::Lost { .. }) => {
+                    self.send_note(file, note).await;
                     self.count_emptyings(file).await;
                 }
                 Some(note) => self.send_note(file, note).await,
@@ -243,7 +243,9 @@ impl Session {
         let has_earlier_writes = || file.buffer.borrow().batches.iter().any(|it| it.lease != self.lease());
         match listing.lease.get() {
             _ if listing.is_changing.get() => None,
-            _ if listing.owes_loss.take() => Some(WriterNote::Lost),
+            _ if listing.owes_loss.take() => {
+                Some(WriterNote::Lost { accepted_under: file.lease_at_write.get() })
+            }
             _ if listing.owes_report.take() => Some(WriterNote::Reported),
             None if !self.must_be_listed(file) => None,
             None => Some(WriterNote::Writing),

@@ -3,7 +3,7 @@
 use std::time::Duration;
 
 use larkfs_base::{Bytes, Ino, MIB};
-use larkfs_client::{Access, Client, Handle, Place, Revocation, SetAttr};
+use larkfs_client::{Access, Client, Error, Handle, Place, Revocation, SetAttr};
 use larkfs_world::{LinkFault, World};
 
 use crate::cluster::{LEASE_ENDS, Workstation, cluster, noise};
@@ -259,27 +259,65 @@ fn a_truncation_does_not_stand_in_the_way_of_the_writes_that_it_waits_for() {
     assert!(ws[2].read_all(ws[2].open(ino, Access::Read)).is_empty());
 }
 
-#[larkfs_bugs::open(L28, "it has been refused")]
-#[test]
-fn a_second_run_in_place_is_not_blamed_if_the_first_node_returns_before_it_has_saved() {
+/// When the job makes its last write. Its node is cut off, and returns between the second run's `open` and its save.
+#[derive(PartialEq)]
+enum LastWrite {
+    UnderTheLease,
+    AfterTheLease,
+    AfterTheOpen,
+}
+
+/// Returns the results of a `rename` before the second run has saved, and of one afterwards.
+fn run_again_as_the_first_node_returns(last_write: LastWrite) -> [Result<(), Error>; 2] {
     let (world, ws) = cluster(15, 5);
     let ino = ws[0].save(Ino::ROOT, "frame", "saved".into());
     let handle = ws[4].open(ino, Access::Write);
+    let write =
+        || ws[4].run(async move |fs| fs.by(JOB).write(handle, Place::At(0), "STALE".into()).await).unwrap();
+    let end_at = |moment| {
+        if last_write == moment {
+            write();
+            ws[4].run(async move |fs| {
+                close_as_killed(fs.by(JOB), handle).await;
+                fs.release(handle);
+            });
+        }
+    };
     world.isolate(&ws[4].computer);
-    ws[4].run(async move |fs| {
-        fs.by(JOB).write(handle, Place::At(0), "STALE".into()).await.unwrap();
-        close_as_killed(fs.by(JOB), handle).await;
-        fs.release(handle);
-    });
-    world.run_for(LEASE_ENDS * 2);
+    if last_write != LastWrite::UnderTheLease {
+        write();
+    }
+    end_at(LastWrite::UnderTheLease);
+    world.run_for(LEASE_ENDS);
+    end_at(LastWrite::AfterTheLease);
+    world.run_for(LEASE_ENDS);
     let again = ws[1].run(async move |fs| fs.open(ino, Access::Write).await).unwrap();
+    end_at(LastWrite::AfterTheOpen);
     world.heal();
     world.run_for(LEASE_ENDS * 2);
-    let renamed = ws[1].run(async move |fs| {
+    ws[1].run(async move |fs| {
+        let too_early = fs.rename(Ino::ROOT, b"frame", Ino::ROOT, b"done", true).await;
         fs.write(again, Place::At(0), "again".into()).await.and(fs.flush(again, None).await).unwrap();
-        fs.rename(Ino::ROOT, b"frame", Ino::ROOT, b"done", true).await
-    });
-    assert_eq!(renamed, Ok(()), "it has been refused");
+        [too_early, fs.rename(Ino::ROOT, b"frame", Ino::ROOT, b"done", true).await]
+    })
+}
+
+#[test]
+fn a_second_run_in_place_is_not_blamed_if_the_first_node_returns_before_it_has_saved() {
+    let renamed = run_again_as_the_first_node_returns(LastWrite::UnderTheLease);
+    assert_eq!(renamed, [Err(Error::WritesLost), Ok(())], "it has been refused");
+}
+
+#[larkfs_bugs::open(L28, "it has been refused")]
+#[test]
+fn nor_if_the_first_run_has_gone_on_writing_while_it_was_cut_off() {
+    let renamed = run_again_as_the_first_node_returns(LastWrite::AfterTheLease);
+    assert_eq!(renamed, [Err(Error::WritesLost), Ok(())], "it has been refused");
+}
+
+#[test]
+fn but_a_program_mends_no_loss_of_writes_that_came_after_its_open() {
+    assert_eq!(run_again_as_the_first_node_returns(LastWrite::AfterTheOpen), [Err(Error::WritesLost); 2]);
 }
 
 /// Two programs share a log, and only one is killed. Their node cannot save in time when another opens the log.
