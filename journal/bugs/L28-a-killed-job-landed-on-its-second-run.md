@@ -75,12 +75,24 @@ Such an `open` also lets the next save take a mark away, as it does on any other
 
 **Cost** (reasoned). A look at the lease for each write. **Format.** Wire: `WriterNote::Lost` has a field. The recording of the disk's types lists it too, but no record holds it.
 
+## Pages that are handed over late
+**How it showed.** In the simulator, a kernel took 7 s to hand over a killed program's dirty page. Its node had answered the manager after 2 s, and the stores landed on the second run.
+
+**Cause.** A node that gave up waiting outdated only the stores that were in its buffer already.
+
+**Fix.** The pages that the kernel is still dropping then count as from an earlier lease, so the rules for [late stores](L23-killed-programs-stores.md) keep them off a later save.
+
+**Test.** `stores_that_the_kernel_is_slow_to_hand_over_land_only_if_nobody_has_saved_first`. No real kernel has been made that slow.
+
+**Cost** (reasoned). Such stores are dropped and recorded once their program has gone, even if nobody saves over them. A live program's stores in those pages go with them if any is overtaken, as after a lapse. No format changes.
+
 ## What is left
 - *Tried, and failed.* A second run through a descriptor that was opened before the kill makes no call that the manager hears of until it saves, if its node is listed already. Beside over four other writers its listing asks nobody,
   since every appender of a shared log is listed anew after each save. `a_killed_child_lands_on_no_save_through_a_descriptor_that_was_being_written_already` shows the first.
   Having the manager ask before each commit cured that test. But two killed writers of one file then waited for each other for 5 s, and both lost their writes with no fault (`killed_writers_of_one_file_do_not_wait_for_each_other`). So it was taken out.
 - *Forced.* A commit that had been sent before the standstill can still arrive late, on a save through such a descriptor. Only waiting for its answer would rule that out, and then the program could not be killed.
-- *Not tried.* The manager gives up on a writer that keeps its lease after a minute, or after 10 s of silence. By reading, pages that the kernel has yet to hand over when saving stands still are missed too.
+- *Not tried.* The manager gives up on a writer that keeps its lease after a minute, or after 10 s of silence.
+- *Not tried.* By reading, stores that the kernel hands over after the second run's save are dropped with a mark, which falls on that run.
 - *Forced,* as in [B11](B11-a-frame-that-was-rendered-again-was-held-back.md). A node that returns between a second run's `open` and its first save still marks the file if it accepted a write after its lease had lapsed.
   That write may have come before the `open` or after it, and every node has had the same messages either way. In the second order the loss must be reported, and waiting brings no further news.
   `nor_if_the_first_run_has_gone_on_writing_while_it_was_cut_off` and `but_a_program_mends_no_loss_of_writes_that_came_after_its_open` are those two orders.

@@ -4,6 +4,7 @@
 //! program may be slow to get that far. One that has stored to a mapping even waits for those stores to be saved.
 
 use std::collections::BTreeSet;
+use std::rc::Rc;
 
 use larkfs_base::LeaseId;
 
@@ -70,20 +71,26 @@ impl Session {
     /// As a lease begins. The kernel hands over only so many dirty pages at once, so some that are older may yet come.
     /// By then their program may have gone, while the release of its handle is queued behind other files' pages.
     pub(super) fn note_earlier_pages(&self) {
-        for file in self.0.files.all().into_iter().filter(|file| self.is_dropping_pages(file.ino)) {
-            file.has_earlier_pages.set(true);
-            file.earlier_sources.replace(file.sources.borrow().clone());
-            file.had_killed_mapper.update(|had| had || self.has_dying_mapper(&file));
-            let (session, lease) = (self.clone(), self.lease());
-            self.host().spawn(async move {
-                session.0.invalidations.wait_for_all_pages(file.ino).await;
-                // A later lease has a task of its own if it needs one.
-                if session.lease() == lease || !session.is_dropping_pages(file.ino) {
-                    file.has_earlier_pages.set(false);
-                    file.had_killed_mapper.set(false);
-                }
-            });
+        self.0.files.all().into_iter().for_each(|file| self.note_earlier_pages_of(file));
+    }
+
+    /// The stores in the pages that the kernel is dropping are late, since another node may change the file before they come.
+    pub fn note_earlier_pages_of(&self, file: Rc<File>) {
+        if !self.is_dropping_pages(file.ino) {
+            return;
         }
+        file.has_earlier_pages.set(true);
+        file.earlier_sources.replace(file.sources.borrow().clone());
+        file.had_killed_mapper.update(|had| had || self.has_dying_mapper(&file));
+        let (session, lease) = (self.clone(), self.lease());
+        self.host().spawn(async move {
+            session.0.invalidations.wait_for_all_pages(file.ino).await;
+            // A later lease has a task of its own if it needs one.
+            if session.lease() == lease || !session.is_dropping_pages(file.ino) {
+                file.has_earlier_pages.set(false);
+                file.had_killed_mapper.set(false);
+            }
+        });
     }
 
     /// Whether stores that arrive now may have been left by a killed program, under a lease that has lapsed.

@@ -101,6 +101,9 @@ impl Writer {
         if !matches!(select(pin!(save), pin!(standstill)).await, Either::Left((Ok(()), _))) {
             file.buffer.borrow_mut().batches.iter_mut().for_each(|it| it.is_forsaken = is_left(it));
             Self::outdate_forsaken(file);
+            if has_dying_mapper && !file.has_earlier_pages.get() {
+                self.session.note_earlier_pages_of(file.clone());
+            }
             file.commit_waiter.replace(Rc::default());
             self.give_up_abandoned(file);
         }

@@ -21,6 +21,7 @@ pub struct Kept {
 pub struct KeepingKernel {
     host: Host,
     pub kept: Rc<RefCell<Kept>>,
+    pub forgetting_time: Cell<Duration>,
     /// If set, each change to a file belongs to a call that goes on for this long.
     pub resize_time: Cell<Option<Duration>>,
     /// The threads that have been killed, and have yet to close their files.
@@ -34,6 +35,7 @@ impl KeepingKernel {
         KeepingKernel {
             host,
             kept: Rc::default(),
+            forgetting_time: Cell::new(FORGETTING_TIME),
             resize_time: Cell::default(),
             killed: RefCell::default(),
             ended: RefCell::default(),
@@ -42,7 +44,10 @@ impl KeepingKernel {
 
     fn slowly(&self, forget: impl FnOnce(&mut Kept) + 'static) -> Forgetting {
         let kept = self.kept.clone();
-        self.host.sleep(FORGETTING_TIME).map(move |()| forget(&mut kept.borrow_mut())).boxed_local()
+        self.host
+            .sleep(self.forgetting_time.get())
+            .map(move |()| forget(&mut kept.borrow_mut()))
+            .boxed_local()
     }
 }
 

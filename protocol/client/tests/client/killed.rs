@@ -389,3 +389,33 @@ fn a_second_run_waits_for_a_commit_that_was_on_its_way_when_the_first_ended() {
         assert_is_published(&world, others[1], ino);
     }
 }
+
+/// The job has stored to a mapping. Its kernel hands the page over only after the second run has saved.
+#[test]
+fn stores_that_the_kernel_is_slow_to_hand_over_land_only_if_nobody_has_saved_first() {
+    for is_saved_again in [true, false] {
+        let page = |start: &[u8]| Bytes::from([start, &[0; 4091]].concat());
+        let (world, ws) = cluster(24, 5);
+        let ino = ws[0].save(Ino::ROOT, "frame", page(b"saved"));
+        let handle = ws[4].run(async move |fs| fs.by(JOB).open(ino, Access::Write).await).unwrap();
+        ws[4].run(async move |fs| fs.fill_pages(handle, 0, 4096).await).unwrap();
+        ws[4].kernel.killed.borrow_mut().insert(JOB);
+        let usual_time = ws[4].kernel.forgetting_time.replace(Duration::from_secs(8));
+        let fs = ws[1].node.client();
+        let again = ws[1].computer.spawn(async move {
+            let again = fs.open(ino, Access::Write).await?;
+            if is_saved_again {
+                fs.write(again, Place::At(0), "again".into()).await?;
+            }
+            fs.flush(again, None).await
+        });
+        world.run_for(Duration::from_secs(7));
+        ws[4].kernel.forgetting_time.set(usual_time);
+        let (old, new) = (page(b"saved"), page(b"STALE"));
+        ws[4].run(async move |fs| fs.write_stores(handle, 0, Some(old), new).await).unwrap();
+        world.run_for(LEASE_ENDS * 4);
+        assert_eq!(again.take(), Some(Ok(())));
+        let found = ws[2].read_all(ws[2].open(ino, Access::Read)).slice(..5);
+        assert_eq!(found, if is_saved_again { "again" } else { "STALE" }, "the first run has landed on it");
+    }
+}
