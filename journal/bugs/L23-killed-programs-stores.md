@@ -14,7 +14,7 @@ Others were buffered in time, but by their commit the program had gone while the
 2. If an opener has been killed, the commit waits until it has gone and the kernel has handed over no page for half a second, or for five seconds at most. By then the release of its handle has come, if it will.
 3. Stores from an earlier lease are *late*. They are compared with the file as it now is, and committed on the condition that its extents have not changed since. A page is dropped if a byte that was stored to has been replaced.
    All are dropped if the file has been emptied, or if a page has been overtaken and a program that could have stored has gone, since a later save repeats some old bytes by chance.
-   A store that a later save has replaced is no loss. Any other that is dropped is recorded as one, but fails no handle.
+   A store that a later save has replaced is no loss. Any other that is dropped is recorded as one, but fails no handle for good.
 
 **Tests.** `late_stores.rs` in `protocol/client`. `outside/killed_stores.py`, and the cases `killed_*` and `worker_outlives_its_killed_parent` of `kernel/unattended_stores.py`.
 `exits_during_a_pause` and `exits_with_many_pages` check that a normal exit keeps its stores. The planted bug `late-stores-unchecked`.
@@ -44,3 +44,10 @@ Beside a live program, a killed one's stores land if no save under them is seen,
 By reading, its cost is wider than is said above. Any other writable handle that is released before the late stores are checked counts as a killed mapper, even after an ordinary `close`.
 The node's own saves seem to raise the stamp too, so a move by the cleaner can be enough. `munmap`, `close` and `exit` do not report the loss. Three tries on real nodes did not show it.
 We keep the fix, since the old bug undid a save that had been confirmed, and this one drops stores that nobody has confirmed.
+
+**The reviewer's bug is real, and `close` hid it.** On three real nodes, a live program stored a byte, its node was paused, and another writer there was killed. A second machine stored all over the rest of the page,
+which is then saved whole. The byte was lost, and the live program's `close` succeeded. With a writer that exited in the ordinary way, the byte was saved, since its `close` waits for the commit and so keeps its handle until then.
+
+**Fix.** Each `close` of a handle that may have made the dropped stores now fails, until an `fsync` through it has reported the loss. One error would not do, since a child's `exit` could swallow it.
+Tests: `a_live_program_hears_at_its_close_that_its_stores_have_gone_with_a_killed_ones`, and `live_stores_beside_a_killed_program` in `kernel/unattended_stores.py`. Both fail without it.
+**Cost.** A program that only had the file open for writing beside the killed one gets `EIO` from `close`, as it already did from `fsync`.

@@ -197,6 +197,8 @@ pub(crate) struct OpenFile {
     pub writers: RefCell<BTreeMap<u32, Option<u32>>>,
     /// Whether stores to a mapping of the file have been dropped with a lock while it was open.
     pub has_lost_stores: Cell<bool>,
+    /// Whether late stores that it may have made have been dropped. Each `close` fails until an `fsync` has said so.
+    pub has_lost_late_stores: Cell<bool>,
     /// The last owner to have locked through it.
     pub locker: Cell<Option<LockOwner>>,
     /// Whom its program found when it last asked whether a database that shares memory had other users.
@@ -310,6 +312,7 @@ impl OpenFiles {
             birth: Cell::new(None),
             writers: RefCell::default(),
             has_lost_stores: Cell::new(false),
+            has_lost_late_stores: Cell::new(false),
             locker: Cell::new(None),
             found_user: Cell::new(None),
             log_frames: RefCell::default(),

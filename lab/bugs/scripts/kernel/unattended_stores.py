@@ -238,6 +238,43 @@ def killed_beside_a_live_mapper(cluster, a, b, c):
     return undone, f"{undone} bytes of the later save were undone by the killed program's stores"
 
 
+def live_stores_beside_one_that_goes(cluster, a, b, c, end):
+    """A live program stores, and its node is paused. Another writer there then ends, and a second machine stores all over the rest of their pages.
+
+    Unless its `close` fails, the live program's store must be saved. Without a kill, it must be saved in any case.
+    """
+    def live():
+        map = Map(fd := os.open(a, os.O_RDWR), 4 * PAGE)
+        map.store(0, b"s"), os.write(tell, b"."), os.read(close, 1)
+        try:
+            os.close(fd)
+        except OSError:
+            os._exit(1)
+
+    def other():
+        Map(os.open(a, os.O_RDWR), 4 * PAGE).store(PAGE, b"k"), os.write(tell, b"."), os.read(leave, 1)
+
+    def elsewhere():
+        map = Map(os.open(b, os.O_RDWR), 2 * PAGE)
+        [map.store(at, b"N") for at in range(100, 2 * PAGE, 2) if at != PAGE], map.sync()
+    save(b, b"o" * 4 * PAGE)
+    (hear, tell), (close, let_close), (leave, let_leave) = os.pipe(), os.pipe(), os.pipe()
+    goes, stays = [(in_child(it), os.read(hear, 1))[0] for it in (other, live)]
+    cluster.signal(0, signal.SIGSTOP), time.sleep(4), os.waitpid(in_child(elsewhere), 0)
+    os.kill(goes, end) if end else os.write(let_leave, b".")
+    time.sleep(1), cluster.signal(0, signal.SIGCONT), os.waitpid(goes, 0), time.sleep(3), os.write(let_close, b".")
+    is_told, byte = os.waitpid(stays, 0)[1] != 0, contents(c, 0, 1)
+    return byte != b"s" and not (end and is_told), f"the byte is {byte}, and the `close` has {'failed' if is_told else 'succeeded'}"
+
+
+def live_stores_beside_a_killed_program(cluster, a, b, c):
+    return live_stores_beside_one_that_goes(cluster, a, b, c, signal.SIGKILL)
+
+
+def live_stores_beside_one_that_exits(cluster, a, b, c):
+    return live_stores_beside_one_that_goes(cluster, a, b, c, None)
+
+
 def worker_outlives_its_killed_parent(cluster, a, b, c):
     """The parent has mapped the file, and is killed during a pause. Only its child stores: once before, and once long after."""
     def work(map):
@@ -322,4 +359,4 @@ main([exits_side_by_side, exits_just_after_a_drop, exits_as_its_manager_changes,
       saves_beside_endless_stores, exits_as_its_lease_lapses, exits_while_saves_stand_still, crossed_files, killed_during_a_pause, killed_with_only_a_mapping, killed_with_many_pages,
       killed_with_many_pages_and_its_descriptor, killed_with_many_files, killed_worker, exits_during_a_pause,
       exits_with_many_pages, killed_beside_a_live_mapper, worker_outlives_its_killed_parent, passed_descriptor,
-      counter_of_short_jobs])
+      live_stores_beside_a_killed_program, live_stores_beside_one_that_exits, counter_of_short_jobs])

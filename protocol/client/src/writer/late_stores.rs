@@ -6,7 +6,7 @@
 //! if the file has been emptied, or if any page has been overtaken and a program that could have stored has been killed.
 //! With such a program, a page also counts as overtaken if the same bytes have been saved again (see `files::sources`).
 //!
-//! A store that a later save has replaced is no loss. Any other that is dropped is recorded as one.
+//! A store that a later save has replaced is no loss. Any other that is dropped is recorded as one, and fails a `close`.
 
 use std::ops::Range;
 use std::rc::Rc;
@@ -87,10 +87,11 @@ impl Writer {
         if overtaken.is_empty() && !was_emptied && !(is_saved_over && has_lost_mapper) {
             return true;
         }
-        let (number, emptyings) = (first.number, first.emptyings);
+        let (number, emptyings, mut handles) = (first.number, first.emptyings, first.handles.clone());
         if was_emptied || has_lost_mapper {
             let goes = |it: &Batch| it.is_late && (has_lost_mapper || it.emptyings == emptyings);
             first.remove_stores(|_| true);
+            handles.extend(buffer.batches.iter().filter(|it| goes(it)).flat_map(|it| &it.handles));
             buffer.batches.retain(|it| it.number == number || !goes(it));
         } else {
             first.remove_stores(|offset| overtaken.binary_search(&offset).is_ok());
@@ -99,6 +100,8 @@ impl Writer {
         if !was_emptied && (has_lost_mapper || has_others || file.has_shown_stores.get()) {
             self.session.note_lost_batches(file, Some(number), Error::WritesLost);
             self.session.note_dropped_stores(file);
+            let storers = handles.into_iter().filter_map(|it| self.files.opened(it).ok());
+            storers.for_each(|it| it.has_lost_late_stores.set(true));
         }
         // Pages that have been filled meanwhile show those stores.
         self.session.let_go(vec![Token::Pages(file.ino)]);

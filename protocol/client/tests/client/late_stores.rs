@@ -8,6 +8,7 @@ use crate::cluster::{LEASE_ENDS, Workstation, cluster};
 
 const PAGE: usize = 4 * KIB;
 const OPENER: u32 = 7;
+const LOST: Result<(), Error> = Err(Error::WritesLost);
 
 /// On node 4, each of a file's two pages has had its first byte changed from `o` to `s`. That node is now away.
 struct Absence {
@@ -161,4 +162,30 @@ fn a_killed_programs_stores_do_not_land_on_a_small_file_that_has_been_saved_agai
     absence.world.heal();
     absence.world.run_for(4 * LEASE_ENDS);
     assert!(absence.ws[2].read_all(absence.ws[2].open(ino, Access::Read)) == b"o"[..], "they have landed");
+}
+
+#[test]
+fn a_live_program_hears_at_its_close_that_its_stores_have_gone_with_a_killed_ones() {
+    let absence @ Absence { mapped, .. } = Absence::new(12);
+    absence.release(absence.beside);
+    absence.save_elsewhere(Access::Write, 0, pages(b"oo"));
+    assert_eq!(&absence.end(), b"oo");
+    let later = absence.ws[4].open(absence.ino, Access::Write);
+    let close = |handle| absence.ws[4].run(async move |fs| fs.flush(handle, None).await);
+    // The first may be that of a child's `exit`, which nobody hears.
+    assert_eq!([mapped, mapped, later].map(close), [LOST, LOST, Ok(())]);
+    assert_eq!([absence.fsync(mapped), close(mapped)], [LOST, Ok(())]);
+}
+
+#[larkfs_bugs::open(L23, "they have been dropped")]
+#[test]
+fn nor_does_a_live_program_lose_its_stores_to_a_save_of_the_rest_of_their_page() {
+    let absence = Absence::new(16);
+    absence.release(absence.beside);
+    let (other, old) = (absence.ws[1].open(absence.ino, Access::Write), pages(b"oo"));
+    let new = Bytes::from(b"oN".repeat(PAGE));
+    absence.ws[1].run(async move |fs| {
+        fs.write_stores(other, 0, Some(old), new).await.and(fs.flush(other, None).await).unwrap()
+    });
+    assert!(&absence.end() == b"ss", "they have been dropped");
 }
