@@ -51,3 +51,7 @@ which is then saved whole. The byte was lost, and the live program's `close` suc
 **Fix.** Each `close` of a handle that may have made the dropped stores now fails, until an `fsync` through it has reported the loss. One error would not do, since a child's `exit` could swallow it.
 Tests: `a_live_program_hears_at_its_close_that_its_stores_have_gone_with_a_killed_ones`, and `live_stores_beside_a_killed_program` in `kernel/unattended_stores.py`. Both fail without it.
 **Cost.** A program that only had the file open for writing beside the killed one gets `EIO` from `close`, as it already did from `fsync`.
+
+**The node's own save and a move by the cleaner were enough too,** with no other machine near the file. The file's version counts every change but the cleaner's, so the node now subtracts its own commits from it.
+If the rest has not risen since the pages were filled, nobody else has saved. Its own truncations and changes of attributes still count as another's.
+Test: `a_move_by_the_cleaner_is_no_later_save_even_after_one_of_the_nodes_own`, which fails without it. It costs two numbers for each open file.

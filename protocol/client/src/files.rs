@@ -63,6 +63,8 @@ pub(crate) struct File {
     pub changed: Signal,
     /// How many commits have been answered.
     pub commits: Cell<u64>,
+    /// How many of those have been applied.
+    pub saves: Cell<u64>,
     /// A commit that has been sent is withdrawn once this is replaced.
     pub commit_waiter: RefCell<Rc<()>>,
     pub truncations: Cell<u32>,
@@ -252,6 +254,7 @@ impl OpenFiles {
             buffer: RefCell::default(),
             changed: Signal::default(),
             commits: Cell::new(0),
+            saves: Cell::new(0),
             commit_waiter: RefCell::default(),
             truncations: Cell::new(0),
             writes: Cell::new(0),

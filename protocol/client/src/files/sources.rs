@@ -7,6 +7,8 @@ use std::collections::BTreeSet;
 use larkfs_base::{NodeId, SegmentId};
 use larkfs_meta::{Attr, Data, Extent};
 
+use super::File;
+
 /// With more than this, no save is told by its segment any longer.
 const SEGMENTS_MAX: usize = 4096;
 
@@ -15,6 +17,8 @@ pub(crate) struct Sources {
     segments: BTreeSet<SegmentId>,
     /// The file's [stamp](larkfs_meta::Stamps::contents) at the last fill, if that is known.
     pub stamp: Option<u64>,
+    /// The file's count of [`other_changes`] then.
+    pub other_changes: Option<u64>,
 }
 
 impl Sources {
@@ -26,12 +30,21 @@ impl Sources {
         self.segments.insert(segment);
     }
 
-    /// Whether a node other than `own` seems to have saved the extent since the pages were filled. The cleaner makes new
-    /// segments too, but leaves the file's stamp as it is.
-    pub fn is_later_save(&self, extent: &Extent, file: &Attr, own: NodeId) -> bool {
-        let Data::Stored(span) = extent.data else { return false };
-        self.stamp.is_some_and(|then| then < file.stamps.contents)
-            && span.segment.id.writer.node != own
-            && self.lacks(span.segment.id)
+    /// Whether anything but this node's commits may have changed the contents since the pages were filled. The cleaner
+    /// has not, although it makes new segments.
+    pub fn may_be_outdated(&self, file: &File, now: &Attr) -> bool {
+        self.stamp.is_some_and(|then| then < now.stamps.contents)
+            && self.other_changes < Some(other_changes(file, now))
     }
+
+    /// Of a file that [may be outdated](Sources::may_be_outdated): whether a node other than `own` seems to have saved the extent.
+    pub fn is_later_save(&self, extent: &Extent, own: NodeId) -> bool {
+        let Data::Stored(span) = extent.data else { return false };
+        span.segment.id.writer.node != own && self.lacks(span.segment.id)
+    }
+}
+
+/// Rises with each change to the inode that is not a commit of this node's. It is right only while none of those is under way.
+pub(crate) fn other_changes(file: &File, attr: &Attr) -> u64 {
+    attr.version.saturating_sub(file.saves.get())
 }

@@ -14,6 +14,7 @@ use larkfs_meta::{Purpose, Query};
 use super::{Destination, Plan, Reader};
 use crate::files::File;
 use crate::files::buffer::Batch;
+use crate::files::sources::other_changes;
 use crate::session::Sight;
 use crate::{Error, Handle, Result};
 
@@ -38,9 +39,15 @@ impl Reader {
                 Rc::make_mut(&mut sources).add(span.segment.id);
             }
         }
-        let stamp = self.session.cached_inode(file.ino, None).map(|view| view.attr.stamps.contents);
+        let attr = self.session.cached_inode(file.ino, None).map(|view| view.attr);
+        let stamp = attr.map(|it| it.stamps.contents);
         if stamp > sources.stamp {
             Rc::make_mut(&mut sources).stamp = stamp;
+        }
+        let is_committing = file.buffer.borrow().batches.front().is_some_and(|first| first.sent);
+        let changes = attr.filter(|_| !is_committing).map(|it| other_changes(file, &it));
+        if changes > sources.other_changes {
+            Rc::make_mut(&mut sources).other_changes = changes;
         }
     }
 

@@ -12,7 +12,7 @@ use std::ops::Range;
 use std::rc::Rc;
 use std::time::Duration;
 
-use larkfs_base::{Ino, LeaseId};
+use larkfs_base::LeaseId;
 use larkfs_cache::Location;
 use larkfs_host::Work;
 use larkfs_meta::{Refusal, SegmentState, Token};
@@ -74,7 +74,7 @@ impl Writer {
     pub(super) async fn check_late_stores(&self, file: &File, pages: &Pages) -> bool {
         let sources = file.buffer.borrow().batches.front().map(|it| it.sources.clone()).unwrap_or_default();
         let Some(Comparison { overtaken, has_others, is_saved_over, emptyings }) =
-            self.compare(file.ino, pages, &sources).await
+            self.compare(file, pages, &sources).await
         else {
             self.session.forget_extents(file.ino);
             self.session.host().sleep(super::STUCK_RETRY_PAUSE).await;
@@ -109,22 +109,28 @@ impl Writer {
     }
 
     /// `None` if the file cannot be read for now.
-    async fn compare(&self, ino: Ino, pages: &[(u64, StoredPage)], sources: &Sources) -> Option<Comparison> {
+    async fn compare(
+        &self,
+        file: &File,
+        pages: &[(u64, StoredPage)],
+        sources: &Sources,
+    ) -> Option<Comparison> {
         let (host, mut found, mut window) = (self.session.host(), Comparison::default(), None);
+        let ino = file.ino;
         let attr = match self.metadata.inode(ino, None).await {
             // The commit says that the file has gone.
             Err(Error::Refused(Refusal::Stale)) => return Some(found),
             view => view.ok()?.attr,
         };
         found.emptyings = Some(attr.emptyings);
-        let own = self.session.lease()?.node;
+        let (own, may_be_outdated) = (self.session.lease()?.node, sources.may_be_outdated(file, &attr));
         for adjacent in pages.chunk_by(|one, next| range_of(one).end == next.0) {
             let Range { start, end } = span_of(adjacent);
             let (mut plan, mut at) = (Plan::new(start..end, end), start);
             while at < end {
                 let (extents, known_to) = self.committed_extents(ino, at..end, &mut window).await?;
                 plan.add_extents(&extents, at..known_to);
-                let mut later = extents.iter().filter(|it| sources.is_later_save(it, &attr, own));
+                let mut later = extents.iter().filter(|it| may_be_outdated && sources.is_later_save(it, own));
                 found.is_saved_over |= later.any(|it| has_stores_within(adjacent, it.offset..it.end()));
                 at = known_to;
             }

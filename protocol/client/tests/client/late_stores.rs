@@ -189,3 +189,24 @@ fn nor_does_a_live_program_lose_its_stores_to_a_save_of_the_rest_of_their_page()
     });
     assert!(&absence.end() == b"ss", "they have been dropped");
 }
+
+#[test]
+fn a_move_by_the_cleaner_is_no_later_save_even_after_one_of_the_nodes_own() {
+    let (world, ws) = cluster(13, 5);
+    let ino = ws[0].save(Ino::ROOT, "array", pages(&[b'o'; 1024]));
+    let [mapped, beside] = [(); 2].map(|()| ws[4].open(ino, Access::Write));
+    let absence @ Absence { world, ws, .. } = &Absence { world, ws, ino, mapped, beside };
+    absence.save_elsewhere(Access::Write, 2 * PAGE as u64, pages(&[b'N'; 1022]));
+    ws[4].run(async move |fs| fs.fill_pages(mapped, 0, 2 * PAGE).await).unwrap();
+    let moves = || ws.iter().map(|it| it.count("cleaner_segments_compacted")).sum::<u64>();
+    assert_eq!(moves(), 0);
+    world.isolate(&ws[4].computer);
+    ws[4].run(async move |fs| {
+        fs.write(mapped, Place::At(3 * PAGE as u64), "w".into()).await.unwrap();
+        fs.write_stores(mapped, 0, Some(pages(b"oo")), pages(b"ss")).await.unwrap();
+    });
+    world.run_for(LEASE_ENDS);
+    absence.release(beside);
+    assert!((0..100).any(|_| (world.run_for(5 * LEASE_ENDS), moves() > 0).1), "nothing was moved");
+    assert_eq!((&absence.end(), absence.fsync(mapped)), (b"ss", Ok(())));
+}
