@@ -1004,4 +1004,5 @@ Verdict: sound. Each needs the option or its code. The drills and the differenti
 - L28: `so_it_does_on_a_node_that_is_writing_the_file_already` and `and_beside_many_other_writers` are unchanged, and have lost their marks as expected failures.
   **Verdict:** awaited.
 - L28: `a_second_run_in_place_is_not_blamed_if_the_first_node_returns_before_it_has_saved` has lost its mark. Its steps are now a function that two new tests share, and it also demands that a `rename` before the second run's save is refused.
+- L23: `a_killed_programs_stores_do_not_land_on_a_small_file_that_has_been_saved_again` is unchanged, and has lost its mark as an expected failure.
   **Verdict:** awaited.

@@ -33,13 +33,6 @@ If a program that could have stored has gone, that now counts like a changed byt
 **Cost** (reasoned). After a lapse in which another writer of the file on its machine has gone, a live program loses its late stores in two more cases, and its next `fsync` says so.
 Another machine's stores have rewritten one of its pages whole, or the cleaner has moved one while the file was changed elsewhere. An open file keeps up to 4,096 numbers of segments. No format changes.
 
-## What is left
-Beside a live program, a killed one's stores land if no save under them is seen, as they would on a local disk. A write-back names no process, so the same bytes arrive whichever of the two has stored them.
-- *Forced.* Stores of the same bytes through another machine's mapping write nothing, since they cannot be told from the rest of their page.
-- *Not cured by comparing segments.* A file of at most 4 KiB is kept in the metadata, where it is in no segment (`a_killed_programs_stores_do_not_land_on_a_small_file_that_has_been_saved_again`).
-  Nor does a hole that is punched again leave a trace. A version in each extent would tell the first, but is a change of format, and has not been tried. The file's own version would cost a live program its stores for a save to any other part.
-- The comparison is also given up for a file that has been filled from over 4,096 segments while it was open. It can miss a save whose segment has been read from during an earlier return of the node.
-
 ## Review of the comparison of segments
 By reading, its cost is wider than is said above. Any other writable handle that is released before the late stores are checked counts as a killed mapper, even after an ordinary `close`.
 The node's own saves seem to raise the stamp too, so a move by the cleaner can be enough. `munmap`, `close` and `exit` do not report the loss. Three tries on real nodes did not show it.
@@ -55,3 +48,21 @@ Tests: `a_live_program_hears_at_its_close_that_its_stores_have_gone_with_a_kille
 **The node's own save and a move by the cleaner were enough too,** with no other machine near the file. The file's version counts every change but the cleaner's, so the node now subtracts its own commits from it.
 If the rest has not risen since the pages were filled, nobody else has saved. Its own truncations and changes of attributes still count as another's.
 Test: `a_move_by_the_cleaner_is_no_later_save_even_after_one_of_the_nodes_own`, which fails without it. It costs two numbers for each open file.
+
+## A small file that is saved again
+A write of at most 4 KiB to a file of at most 16 KiB is kept in the metadata, and so is in no segment.
+
+**Fix.** A write to a part of a file cuts its extent. So if somebody else has changed the contents and one extent covers the whole file, all of it counts as saved again.
+`a_killed_programs_stores_do_not_land_on_a_small_file_that_has_been_saved_again` was an expected failure. Two tests beside it guard a live program's stores.
+**Cost** (reasoned). Another machine's `ftruncate` or `fallocate` of such a file leaves one extent too. Beside a killed program, a live one then loses its late stores, and is told.
+
+## What is left
+A write-back names no process, so the same bytes arrive whether the live or the killed program has stored them. The node must keep both programs' stores or neither.
+Waiting brings no more knowledge, and refusing is what dropping them does. So it drops them, and says so, wherever it sees a save under them. That can undo no confirmed save, which is why we prefer it to the old bug.
+- *Forced.* Beside a live program, a killed one's stores land if no save under them is seen, as they would on a local disk. Stores of the same bytes through another machine's mapping write nothing, since they cannot be told from the rest of their page.
+- *Forced.* If a save is under them, the live program's stores go with the killed one's. `munmap` and `exit` cannot report that, since Linux discards their errors.
+- *Tried, and cured only in part.* A write of the same bytes to a part of a small file cuts its extent just as a write beside them does (`a_killed_programs_stores_do_not_land_on_a_part_of_a_small_file_that_has_been_saved_again`).
+  The cleaner's move passes for a save if another machine has changed any part of the file.
+- *Not tried.* A version in each extent would settle those two, but changes the format of every file's map. A hole that is punched again leaves no trace.
+  A page that another machine's stores have rewritten whole passes for a save of all its bytes (`nor_does_a_live_program_lose_its_stores_to_a_save_of_the_rest_of_their_page`).
+- *Not tried.* The comparison is given up for a file that has been filled from over 4,096 segments while it was open. It can miss a save whose segment has been read from during an earlier return of the node.

@@ -1,6 +1,7 @@
 //! The *sources* of a file's pages: the segments from which the kernel has been given any of them.
 //!
 //! A save in place may write the very bytes that were there. It still puts them in a new segment, and so can be told.
+//! A small file is in no segment. There only a save of all of it can be told, because that leaves a single extent.
 
 use std::collections::BTreeSet;
 
@@ -38,9 +39,12 @@ impl Sources {
     }
 
     /// Of a file that [may be outdated](Sources::may_be_outdated): whether a node other than `own` seems to have saved the extent.
-    pub fn is_later_save(&self, extent: &Extent, own: NodeId) -> bool {
-        let Data::Stored(span) = extent.data else { return false };
-        span.segment.id.writer.node != own && self.lacks(span.segment.id)
+    pub fn is_later_save(&self, extent: &Extent, now: &Attr, own: NodeId) -> bool {
+        match extent.data {
+            Data::Stored(span) => span.segment.id.writer.node != own && self.lacks(span.segment.id),
+            // A write to a part of the file would have cut this in pieces.
+            Data::Inline(_) => extent.data.len() == now.size,
+        }
     }
 }
 

@@ -130,7 +130,8 @@ impl Writer {
             while at < end {
                 let (extents, known_to) = self.committed_extents(ino, at..end, &mut window).await?;
                 plan.add_extents(&extents, at..known_to);
-                let mut later = extents.iter().filter(|it| may_be_outdated && sources.is_later_save(it, own));
+                let mut later =
+                    extents.iter().filter(|it| may_be_outdated && sources.is_later_save(it, &attr, own));
                 found.is_saved_over |= later.any(|it| has_stores_within(adjacent, it.offset..it.end()));
                 at = known_to;
             }

@@ -146,7 +146,6 @@ fn nor_beside_one_does_a_long_save_of_other_bytes() {
     assert_eq!((&absence.end(), absence.fsync(absence.mapped)), (b"ss", Ok(())));
 }
 
-#[larkfs_bugs::open(L23, "they have landed")]
 #[test]
 fn a_killed_programs_stores_do_not_land_on_a_small_file_that_has_been_saved_again() {
     let (world, ws) = cluster(11, 5);
@@ -209,4 +208,48 @@ fn a_move_by_the_cleaner_is_no_later_save_even_after_one_of_the_nodes_own() {
     absence.release(beside);
     assert!((0..100).any(|_| (world.run_for(5 * LEASE_ENDS), moves() > 0).1), "nothing was moved");
     assert_eq!((&absence.end(), absence.fsync(mapped)), (b"ss", Ok(())));
+}
+
+/// On node 4, the first byte of a small file has been stored to, beside a program that has then been killed.
+fn absence_of_a_small_file(seed: u64, has_written: bool) -> Absence {
+    let (world, ws) = cluster(seed, 5);
+    let ino = ws[0].save(Ino::ROOT, "array", "ooo".into());
+    let [mapped, beside] = [(); 2].map(|()| ws[4].open(ino, Access::Write));
+    ws[4].run(async move |fs| fs.fill_pages(mapped, 0, PAGE).await).unwrap();
+    world.isolate(&ws[4].computer);
+    ws[4].run(async move |fs| {
+        if has_written {
+            fs.write(mapped, Place::At(0), "ooo".into()).await.unwrap();
+        }
+        fs.write_stores(mapped, 0, Some("ooo".into()), "soo".into()).await.unwrap();
+        fs.release(beside);
+    });
+    world.run_for(LEASE_ENDS);
+    Absence { world, ws, ino, mapped, beside }
+}
+
+fn small_file_at_the_end(Absence { world, ws, ino, .. }: &Absence) -> Bytes {
+    world.heal();
+    world.run_for(4 * LEASE_ENDS);
+    ws[2].read_all(ws[2].open(*ino, Access::Read))
+}
+
+#[test]
+fn a_live_program_keeps_its_stores_to_a_small_file_that_its_own_node_has_saved() {
+    assert_eq!(small_file_at_the_end(&absence_of_a_small_file(14, true)), "soo");
+}
+
+#[test]
+fn and_to_one_of_which_another_node_has_saved_other_bytes() {
+    let absence = absence_of_a_small_file(15, false);
+    absence.save_elsewhere(Access::Write, 2, "N".into());
+    assert_eq!(small_file_at_the_end(&absence), "soN");
+}
+
+#[larkfs_bugs::open(L23, "they have landed")]
+#[test]
+fn a_killed_programs_stores_do_not_land_on_a_part_of_a_small_file_that_has_been_saved_again() {
+    let absence = absence_of_a_small_file(17, false);
+    absence.save_elsewhere(Access::Write, 0, "o".into());
+    assert!(small_file_at_the_end(&absence) == "ooo", "they have landed");
 }
