@@ -1006,3 +1006,5 @@ Verdict: sound. Each needs the option or its code. The drills and the differenti
 - L28: `a_second_run_in_place_is_not_blamed_if_the_first_node_returns_before_it_has_saved` has lost its mark. Its steps are now a function that two new tests share, and it also demands that a `rename` before the second run's save is refused.
 - L23: `a_killed_programs_stores_do_not_land_on_a_small_file_that_has_been_saved_again` is unchanged, and has lost its mark as an expected failure.
   **Verdict:** awaited.
+- L30: `a_mapping_that_goes_on_losing_stores_fails_all_unlocks_of_its_opener_but_at_most_one_of_a_strangers` is unchanged, and has lost its mark as an expected failure. The tests' kernel now answers a search for a file's users, by default with none.
+  **Verdict:** awaited.

@@ -15,20 +15,34 @@ The authors of stores are taken to be the processes that opened the file for wri
 **Cost** (reasoned). After stores have been dropped, an unlock gives `EIO` to each holder that had that file open for writing, or whose ancestor or descendant had, even if it stored nothing. If the thread that opened it has ended,
 and it is still open, that is so for every lock that the machine held then. The lock is given up all the same. Each loss costs a pass over the open files. No format changes.
 
-## What is left
-A program that takes no lock, and neither syncs nor closes, cannot be told, since Linux discards what the `close` of an `exit` returns. The file's next `fsync` or `rename` fails instead.
-Writes that were dropped for want of room before an unlock are reported by their own descriptor alone, so that a database can still unlock as it recovers.
-
 ## Review
 **The fix could fail every unlock on a machine for good.** A program that had become a daemon stored to a mapping while the cluster was full. Its handle failed, so each later write-back was dropped too.
 Its opener had ended, so any holder might have inherited that mapping. A program that had nothing to do with it got `EIO` from 123 unlocks in a row, until the run ended. With the cure below, it got none.
 
-**That cure has been undone, so this is open.** It let a loss be silent again: an orphan that had only inherited the mapping, and took its lock after the first loss, was never told.
-Five of six unlocks succeeded with their store unsaved (`outside/orphans_store_on_a_full_cluster.py`). A false error is the lesser harm. The cure's test is kept, as an expected failure.
-Looking at the holder's own mappings as well might cure both, but there was no time to try that. What follows describes the cure that was undone.
+**That cure has been undone.** It let a loss be silent again: an orphan that had only inherited the mapping, and took its lock after the first loss, was never told.
+Five of six unlocks succeeded with their store unsaved (`outside/orphans_store_on_a_full_cluster.py`). A false error is the lesser harm. The next section has the present cure.
+What follows describes the cure that was undone.
 
 With it, only a handle's first loss counts for all who *may* have mapped the file. Later ones count for its openers, their ancestors and descendants, and those who are seen to have it open or to have filled its pages.
 Test: `a_mapping_that_goes_on_losing_stores_fails_all_unlocks_of_its_opener_but_at_most_one_of_a_strangers`. So an orphan that has only inherited the mapping, and has had no page filled, is told once and not each time.
 An opener's ancestors are still told each time, since their locks cover its changes.
 
 A daemon that lost its lock, or whose stores were overtaken in a pause, failed no stranger's later unlocks. By reading, the fix keeps two numbers for each open file and lock, and nothing that grows.
+
+## Looking for the mapping's users
+**Fix** (`client/session/strangers.rs`, `fuse/file_users.rs`). While a file whose opener has ended keeps losing stores, each new holder waits for a search of all processes for those that have it mapped or open.
+If none of them acts for that holder, the file's losses do not fail its unlocks. A look at the holder alone, as it unlocks, would not do: it may have unmapped the file by then, or its child may have stored.
+The holder is not spared if the search fails, if the file has been opened for writing since, or if the holder has come to use it. A process that cannot be looked at counts as a user.
+An owner that keeps a part of its lock is searched for again during an unlock that fails, since that error covers all its stores so far.
+
+**Tests.** `outside/strangers_unlock_on_a_full_cluster.py`: eight of a stranger's eight unlocks failed without it, and only the first with it. Three kinds of heir are still told, as are those of `orphans_store_on_a_full_cluster.py`.
+The undone cure's test passes again, and three beside it in `holders.rs` are new.
+
+**Cost** (reasoned). For a minute after each such loss, every first lock of a file on that machine waits for the search, for up to 2 s for each such mapping. No format changes.
+
+## What is left
+A program that takes no lock, and neither syncs nor closes, cannot be told, since Linux discards what the `close` of an `exit` returns. The file's next `fsync` or `rename` fails instead.
+Writes that were dropped for want of room before an unlock are reported by their own descriptor alone, so that a database can still unlock as it recovers.
+- *Not tried.* A lock that was taken before the first loss gets one false error (`a_stranger_is_not_even_told_of_the_first_loss`). Only a search at every lock could spare it, since a holder may unmap the file before anything is lost.
+- *Forced.* A node that cannot see all processes spares nobody.
+- *Not tried.* By reading, a spared holder is not told if it is sent the file's descriptor while it holds the lock, stores to a page that another has filled, and closes the descriptor before it unlocks. That was already so if the opener lives.

@@ -29,6 +29,7 @@ impl Session {
 
     pub fn note_dropped_stores(&self, file: &File) {
         file.stores_dropped_at.set(self.0.files.new_handle().0);
+        file.stores_dropped_time.set(Some(self.host().now()));
         let handles = self.0.files.handles_of(file);
         self.note_dropped_writes(
             file,
@@ -62,12 +63,14 @@ impl Session {
         let since = std::mem::replace(&mut holding.told_until, self.0.files.new_handle().0);
         let (is_noted, is_lost, holder) =
             (std::mem::take(&mut holding.has_dropped_writes), holding.is_lost, holding.holder);
+        let clearances = holding.clearances.clone();
         drop(locks);
         // A holder may also have inherited a mapping, or been sent its descriptor.
         let has_lost_stores = |other: &File| {
             other.stores_dropped_at.get() > since
                 && other.ino != file.ino
                 && self.may_have_mapped(other.ino, &[holder])
+                && !clearances.get(&other.ino).is_some_and(|it| self.is_still_clear(holder, other, it))
         };
         is_noted || !is_lost && self.0.files.all().iter().any(|other| has_lost_stores(other))
     }
