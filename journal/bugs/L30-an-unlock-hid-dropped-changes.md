@@ -40,6 +40,12 @@ The undone cure's test passes again, and three beside it in `holders.rs` are new
 
 **Cost** (reasoned). For a minute after each such loss, every first lock of a file on that machine waits for the search, for up to 2 s for each such mapping. No format changes.
 
+## The last heir was not told
+An orphan that was the last to have the mapping stored to it on a full cluster, unmapped it and unlocked. The unlock succeeded, and the byte was lost. The handle had been released with the mapping, and only that showed who might have inherited it.
+
+**Fix.** If a handle has lost stores after its opener's process had ended, its release notes the loss on every lock that was held then, and has not been spared by a search.
+Test: the fourth heir of `outside/strangers_unlock_on_a_full_cluster.py`. **Cost** (reasoned). The one false error of a stranger now also comes if the mapping has gone by the time of its unlock.
+
 ## What is left
 A program that takes no lock, and neither syncs nor closes, cannot be told, since Linux discards what the `close` of an `exit` returns. The file's next `fsync` or `rename` fails instead.
 Writes that were dropped for want of room before an unlock are reported by their own descriptor alone, so that a database can still unlock as it recovers.

@@ -1,13 +1,13 @@
 #!/usr/bin/env python3
 """An orphan goes on storing to a mapping that it has inherited, while the cluster is full. Others lock another file and unlock it.
 
-A stranger's unlocks must succeed, but for the first. Those of three heirs of the mapping must fail unless their byte is saved:
-one unmaps the file before it unlocks, one has a child store for it, and one has inherited only a descriptor.
+A stranger's unlocks must succeed, but for the first. Those of four heirs of the mapping must fail unless their byte is saved:
+one unmaps the file before it unlocks, one has a child store for it, one has inherited only a descriptor, and one unmaps it when nobody else has it.
 Exits 1 if any of that is not so.
 """
 from kernel_cases import *
 
-HEIRS = ("unmaps", "has a child", "has a descriptor")
+HEIRS = ("unmaps", "has a child", "has a descriptor", "is the last")
 TURN, DONE, ERRORS = 0, 1, 8
 
 
@@ -42,11 +42,11 @@ def strangers(cluster, a, b, c):
             child = in_child(lambda: (os.read(hear, 1), mapping.store(turn, b"1"), mapping.unmap()))
             mapping.unmap()
             work = lambda: (os.write(tell, b"."), os.waitpid(child, 0))
-        await_turn()
+        await_turn(), time.sleep(0.5 * (kind == "is the last"))
         shared[ERRORS + turn], shared[DONE] = error_of_unlock(work), turn
     def daemon(mapping):
         count = 0
-        while shared[TURN] <= len(HEIRS):
+        while shared[TURN] < len(HEIRS):
             mapping.store(100, struct.pack("Q", count := count + 1)), time.sleep(0.002)
     def fill_and_leave_orphans():
         descriptor = os.open(a, os.O_RDWR)
@@ -73,7 +73,6 @@ def strangers(cluster, a, b, c):
         shared[TURN] = turn
         cluster.wait(lambda: shared[DONE] == turn, 15)
         heirs.append((shared[DONE] == turn, shared[ERRORS + turn], contents(c, turn, 1)))
-    shared[TURN] = len(HEIRS) + 1
     is_silent = (True, 0, b"0") in heirs or not all(returned for returned, _, _ in heirs)
     return is_silent or any(errors[1:]), f"the stranger's errors: {errors}; whether each heir's unlock returned, its error, and its byte: {heirs}"
 

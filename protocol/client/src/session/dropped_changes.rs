@@ -9,9 +9,9 @@ use std::collections::BTreeSet;
 use larkfs_meta::LockOwner;
 
 use super::{Author, Session};
-use crate::Error;
 use crate::files::buffer::Batch;
 use crate::files::{File, Holding};
+use crate::{Error, Handle};
 
 impl Session {
     /// The batches have been taken out of the file's buffer unsaved.
@@ -31,6 +31,10 @@ impl Session {
         file.stores_dropped_at.set(self.0.files.new_handle().0);
         file.stores_dropped_time.set(Some(self.host().now()));
         let handles = self.0.files.handles_of(file);
+        for opened in handles.iter().filter(|it| it.writable && !it.has_lost_orphans_stores.get()) {
+            let has_ended = opened.process.get().is_some_and(|it| self.0.kernel.process_of(it).is_none());
+            opened.has_lost_orphans_stores.set(has_ended);
+        }
         self.note_dropped_writes(
             file,
             handles.iter().filter(|it| it.writable).filter_map(|it| it.process.get()),
@@ -73,5 +77,19 @@ impl Session {
                 && !clearances.get(&other.ino).is_some_and(|it| self.is_still_clear(holder, other, it))
         };
         is_noted || !is_lost && self.0.files.all().iter().any(|other| has_lost_stores(other))
+    }
+
+    /// Before a handle is released. It may be all that shows an unlock that its holder could have inherited a mapping.
+    pub fn note_orphans_losses(&self, handle: Handle) {
+        let opened = self.0.files.opened(handle).ok().filter(|it| it.has_lost_orphans_stores.get());
+        let Some(mapped) = opened.as_ref().map(|it| it.file()) else { return };
+        for locked in self.0.files.all().into_iter().filter(|it| it.ino != mapped.ino) {
+            for holding in locked.locks.borrow_mut().all_mut() {
+                let clearance = holding.clearances.get(&mapped.ino);
+                let is_clear = clearance.is_some_and(|it| mapped.opened_for_writing_at.get() < it.moment);
+                holding.has_dropped_writes |=
+                    !holding.is_lost && !is_clear && mapped.stores_dropped_at.get() > holding.told_until;
+            }
+        }
     }
 }
