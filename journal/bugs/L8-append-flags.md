@@ -52,6 +52,15 @@ Two machines wrote 400 alternate records each past the end of one file: by `pwri
 - The open case was read again, and no cure was found. A stale or forged entry only chooses the condition of a commit, so it cannot move a write.
 - The two scenarios of `appends.py` for hidden flags were seen to fail at `93debf7`. Node.js, with libuv's io_uring turned on, appended to one log from two machines, and saved, read and renamed files, with no error and no lost line.
 
+## An append overwrote its own machine's
+**How it showed.** Each of two machines appended to one log by turns with `O_APPEND`, and with `RWF_APPEND` through a ring whose entries did not stay. Every seventh record or so was missing, with no fault and no error.
+
+**Cause.** A write that needs a hole shared its commit with the appends that were buffered before it. But `Write::Expect` judges the file as it was before the commit. An append that another machine had displaced landed in the hole, and was overwritten.
+
+**Fix.** Such a write now begins a commit of its own (`client/writer/commit.rs`).
+
+**Test.** `a_write_that_needs_a_hole_finds_none_where_its_own_nodes_append_has_landed`. **Cost** (reasoned). One more commit for such a write, if its file has buffered writes. No format changes.
+
 ## What is left
 Both forms need an entry of the ring that has been used again while its write is under way. `generic_write_checks_count` in `fs/read_write.c` puts the size in the place of an append's offset, and `fuse_write_flags` in `fs/fuse/file.c`
 sends the descriptor's flags alone. So the two readings give requests that are equal in every bit, and no wait tells them apart. Only a program loaded into the kernel could, by private structures that change between versions.
