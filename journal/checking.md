@@ -1008,3 +1008,5 @@ Verdict: sound. Each needs the option or its code. The drills and the differenti
   **Verdict:** awaited.
 - L30: `a_mapping_that_goes_on_losing_stores_fails_all_unlocks_of_its_opener_but_at_most_one_of_a_strangers` is unchanged, and has lost its mark as an expected failure. The tests' kernel now answers a search for a file's users, by default with none.
   **Verdict:** awaited.
+- L27 and W18: `outside/unseen_lengthening.py` and `outside/unseen_write_after_a_truncation.py` are unchanged, and are now marked as fixed.
+  **Verdict:** awaited.

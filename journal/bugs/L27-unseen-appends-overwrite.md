@@ -34,18 +34,25 @@ and the call gets `EINTR`. The kernel ignores that for its own truncation, and a
 
 **Test.** `outside/unseen_truncations.py` fails without this. **Cost** (reasoned). Such an `ftruncate` asks for the file's size, and gives `EINTR` once if another machine has just lengthened the file.
 
+**Zeroes.** The same truncation could also lengthen a file that another machine had shortened unheard, and cut off what a third save had put beyond the old size just then. It now gets `EINTR` in that case too.
+To refuse it is not enough, since the kernel takes no smaller size while a truncation is under way, and a program that repeats a true `ftruncate` at once might be refused for ever.
+So the guard first queues for the inode's lock, and the size is lowered while it has that (`lower_size_after_truncation`). The second try is then to another size than the kernel's.
+
+**Tests.** `outside/unseen_lengthening.py` fails without this. `outside/unseen_resizes.py` checks that a program's own truncations need one try, and get through after a pause. There they took two.
+
+**Cost.** An `ftruncate` to the old size gives `EINTR` if another machine has just shortened the file, or did while this node was away. Of 200 calls by which two such nodes emptied and lengthened one file, one had to be repeated. No format changes.
+
 ## What is left
-The kernel's truncation can still add zeroes to a file that another machine has shortened unheard (`outside/unseen_lengthening.py`), and would cut off what a third save had put beyond the old size just then.
-No cure was tried. To refuse it once is not enough: the kernel takes no smaller size while a truncation is under way, so a program that repeats a true `ftruncate` at once might be refused for ever.
 The flags are still unknown to such a node, so `RWF_NOAPPEND` can append, and `RWF_APPEND` can land in a hole that another machine has left at the old end. Those are the wrong answers that the option names.
+They are the two forms of [L8](L8-append-flags.md), and are forced for the same reason. `proc_pid_syscall` in `fs/proc/base.c` shows a call only to whoever may trace its thread.
 
 ## Review
 Ordinary programs ran on two such nodes at once, with calls that were not repeated after `EINTR`. No call looped, and no byte was wrong.
 - **No errors:** `pwrite` to alternate stripes or separate halves of one growing file, `dd` to separate parts, `cp` onto one name, `>>`, SQLite with a truncated journal, files that are truncated and rewritten under a lock, and a write after a pause.
 - **New errors:** two machines that run `echo`, `seq` or `awk` with `>` onto one name, in a loop and with no lock, had 39 of 360 commands fail with `EINTR`. Two that lengthen one file by `ftruncate` had 2 of 156 calls fail.
-  With no race, the first write to a log without `O_APPEND` fails after another machine has emptied it (`outside/unseen_write_after_a_truncation.py`, listed under W18).
+  With no race, the first write to a log without `O_APPEND` failed after another machine had emptied it. That has since been fixed ([W18](W18-ring-appends-are-refused.md)).
 
 Each of those writes equals an append that would damage a save, and the node may not look at its caller. So the error is the safe side, and the fix was kept. Nodes with all privileges are not affected.
 
-Failed writes through AIO and io_uring were tried with four kinds of descriptor, on files that had grown or shrunk, and those through AIO also during a pause. None cut anything off. Two added zeroes, as above.
+Failed writes through AIO and io_uring were tried with four kinds of descriptor, on files that had grown or shrunk, and those through AIO also during a pause. None cut anything off. Two added zeroes, which has since been fixed.
 Of 150 calls of `ftruncate` beside another machine's busy appender, 29 had to be repeated once, and none twice.

@@ -15,6 +15,17 @@ because the ring has an older append of its length. The `EINTR` that the same ch
 **Cost** (reasoned). The node reads the buffers of the ring's appends of that length, until one matches. In return such an append no longer waits for a save. If it uses its descriptor's position, that can now be wrong in a race,
 as after `pwritev2` ([W3](W3-the-guards-work-outlasts-the-lease.md)). No format changes.
 
+## A plain write failed after a truncation
+**How it showed.** On a node that may not look at its programs, the first write to a log without `O_APPEND` gave `EINTR` after another machine had emptied it. So did a write at the old end after the program's own truncation.
+
+**Cause.** A size that has been replaced counts as a possible place of an append until somebody is seen to hold the inode's lock. The guard took that lock after growth, but not after a truncation.
+
+**Fix.** It now does so after both, once the kernel has the new size. The answer to a truncation on this machine counts too, since its caller holds the lock.
+
+**Tests.** `outside/unseen_write_after_a_truncation.py` and `outside/unseen_resizes.py`.
+
+**Cost** (reasoned). A truncation waits for one more call by the guard of each machine that has the file open for writing without `O_APPEND`, for 250 ms at most. No format changes.
+
 ## What is left
 **An append that the ring does not show is still refused** (`writes/overtaken_ring_append.py entry_reused`). That is forced, by Linux's source:
 1. Two kernels can both place an append at the same end before either node hears of it, since `fuse_direct_write_iter` sends no request before `generic_write_checks`. So one of the two must go elsewhere, or fail.

@@ -247,6 +247,10 @@ impl Copies {
         }
         self.pages.note_answer(ino, attr.size, self.gap(ino, outset, attr.size), thread, reply);
         let entry = self.note(&attr);
+        if change.size.is_some() {
+            // The caller holds the inode's lock until the kernel has this size, so no write is placed by the old one.
+            self.former_ends.borrow_mut().note_no_write(ino, self.has_growth(ino));
+        }
         self.imposed.borrow_mut().push(Imposed { ino: attr.ino, entry, delivery });
         attr
     }

@@ -176,14 +176,19 @@ impl Server {
         if is_asked_for { Ok(true) } else { Err(Errno::IO.into()) }
     }
 
-    /// For a truncation to the kernel's own size, which may be the kernel's or a program's. It must cut nothing off.
+    /// For a truncation to the kernel's own size, which may be the kernel's or a program's. It must change no size.
     async fn check_unseen_truncation(&self, ino: Ino, size: u64) -> Result<bool> {
         let true_size = self.client.getattr(ino).await?.attr.size;
-        if true_size <= size {
-            // If the sizes agree, to set one could only undo a save that comes meanwhile.
-            return Ok(true_size < size);
+        if true_size == size {
+            // To set the size could only undo a save that comes meanwhile.
+            return Ok(false);
         }
-        // A program's second try is then to another size than the kernel's. The notice may be waiting for this call.
+        // The kernel is given the true size, so that a program's second try is to another size than the kernel's.
+        if true_size < size {
+            self.copies.lower_size_after_truncation(ino).await;
+            return Err(Errno::INTR.into());
+        }
+        // The notice may be waiting for this call.
         let copies = self.copies.clone();
         let (running, ended) = oneshot::channel::<()>();
         self.host.spawn(async move {

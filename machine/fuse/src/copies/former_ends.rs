@@ -6,6 +6,7 @@
 //! a plain write to that place would be taken for a late append.
 
 use std::collections::{BTreeMap, BTreeSet};
+use std::rc::Rc;
 
 use larkfs_base::Ino;
 use larkfs_client::Handle;
@@ -25,6 +26,8 @@ pub(super) struct FormerEnds {
     writers: BTreeSet<(Ino, Handle)>,
     /// The files whose lock the guard is waiting for.
     probed: BTreeSet<Ino>,
+    /// The open files whose size is to be lowered when the guard next has their lock.
+    overlong: BTreeSet<Ino>,
 }
 
 impl FormerEnds {
@@ -64,6 +67,11 @@ impl FormerEnds {
         }
     }
 
+    pub fn closed(&mut self, ino: Ino) {
+        self.overlong.remove(&ino);
+        self.note_no_write(ino, false);
+    }
+
     fn begin_probe(&mut self, ino: Ino) -> bool {
         self.has_any(ino)
             && self.writers.range((ino, Handle(0))..=(ino, Handle(u64::MAX))).next().is_some()
@@ -90,6 +98,22 @@ impl Copies {
     pub async fn rule_out_former_ends(&self, ino: Ino) {
         if !self.has_growth(ino) && self.former_ends.borrow_mut().begin_probe(ino) {
             let _or_it_ends_later = self.host.timeout(FETCH_TIME_MAX, self.guard.try_inode_lock(ino)).await;
+        }
+    }
+
+    /// The kernel takes no smaller size during a truncation, and a program may repeat one with no break. So the guard
+    /// queues for the inode's lock, and the size is lowered while it has that.
+    pub async fn lower_size_after_truncation(&self, ino: Ino) {
+        self.former_ends.borrow_mut().overlong.insert(ino);
+        let _or_it_ends_later = self.host.timeout(FETCH_TIME_MAX, self.guard.try_inode_lock(ino)).await;
+    }
+
+    /// Before the answer to the call by which the guard has taken the inode's lock.
+    pub async fn use_probe(self: &Rc<Self>, ino: Ino) {
+        let is_overlong = self.former_ends.borrow_mut().overlong.remove(&ino);
+        if is_overlong {
+            self.renew_owner(ino).await;
+            self.note_locked_call(ino);
         }
     }
 }
