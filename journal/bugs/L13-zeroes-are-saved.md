@@ -27,7 +27,7 @@ Dropping 16 MiB of dirty pages took 7.2 s against 0.3 s for a process with such 
 
 **Left open.** Direct I/O whose buffer the node cannot see. That is chiefly an asynchronous `O_DIRECT` read of another file system (`kernel/local_read_into_mapping.py through_aio`), which outlasts the call that shows its buffer.
 A source with no disk of its own is left alone, since any user can serve one that never answers. The node also gives up on a look or a drop that has lasted 5 s. On older kernels, where reading a process's mappings takes their lock, an `mmap` by another thread of the reader may cause that.
-It searches only 1,024 descriptors, of the processes of the file's last 64 readers, and not again at once after finding none.
+It does not search again at once after finding no direct descriptor.
 It is also a read through io_uring whose entry or table of parts has been overwritten while the ring seems to show another buffer, and any read on a node that may not look at its callers.
 
 These further cures were worked through, by reading the kernel. None was built.
@@ -71,6 +71,19 @@ Read in copies of Linux's source: `fuse_file_mmap` drops all pages at each `mmap
   and they stayed when its own read met the source's end. A thread that sleeps in `fdget_pos` is now left out, and one is judged only once `/proc` names where it sleeps (`kernel/direct_readers.py behind_another_read`, which fails without that).
   On a kernel without `CONFIG_KALLSYMS` no such name is shown, so the look lasts until the read ends, or 5 s (reasoned). No format changes.
 - Only read: a block device has no lock on its position. If two threads `read` one through the same descriptor, the node can take its bytes from another place than the kernel does. Neither thread knows where it reads, either.
+
+## Direct readers that the search missed
+**How it showed.** A direct read of a local disk lost its bytes if its process had over 1,024 descriptors, was none of the file's 64 latest readers, had inherited its mapping and filled no page, or had just gone on from one source to the next.
+
+**Cause.** The search for direct descriptors stopped at those limits, and took what it had not seen for absent.
+
+**Fix.** Both limits are gone. The node keeps every live process that has opened a writable file for reading or had a page of it filled, and searches all the descriptors of those and of their forks.
+A search that has worked for 250 ms is given up, and each of those processes then counts as a direct reader, though their forks do not. A process that has been found once counts until it ends or the file is closed.
+
+**Test.** All four shapes of `kernel/hidden_direct_readers.py` fail without this.
+
+**Cost.** Each `open` for reading of a file that is open for reading and writing, and each new thread that has a page of it filled, reads a file of `/proc` once or twice. In a development build on a busy host,
+200 calls of `msync` took 0.7 s against 0.4 s in a process with 15,000 descriptors, and no longer in one with few. Dropping 16 MiB of dirty pages took no longer, except for a direct reader that used to be missed. No format changes.
 
 ## What is left
 - *An asynchronous direct read of another file system, or a direct read of one with no disk.* Linux forces this. It drops pinned pages at every `mmap`, asks nobody, and shows the pin to nobody (see "Left open").

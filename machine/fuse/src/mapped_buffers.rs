@@ -20,7 +20,7 @@ use larkfs_runtime::Baton;
 use rustix::io::Errno;
 
 use self::calls::{Read, reads_of};
-pub(crate) use self::foreign::{Runners, bytes_on_their_way, direct_readers};
+pub(crate) use self::foreign::{Runners, bytes_on_their_way, direct_readers, with_forks};
 use crate::caller;
 use crate::errno::Result;
 use crate::mappings::{DeviceNumber, Mapping, identify, mappings};

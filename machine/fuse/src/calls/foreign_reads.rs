@@ -15,7 +15,7 @@ use larkfs_base::{Bytes, Ino, Instant};
 use super::Server;
 use crate::caller;
 use crate::glance::Glances;
-use crate::mapped_buffers::{Runners, bytes_on_their_way, direct_readers};
+use crate::mapped_buffers::{Runners, bytes_on_their_way, direct_readers, with_forks};
 use crate::wire::abi::InHeader;
 
 /// A search that finds no direct reader is not repeated for so many times as long as it took.
@@ -29,6 +29,8 @@ const TURN_INTERVAL: Duration = Duration::from_millis(1);
 #[derive(Default)]
 struct Watch {
     next_search: Instant,
+    /// The processes that have been found with a direct descriptor. One that has closed it may be about to open the next.
+    direct_readers: BTreeSet<u32>,
     runners: Runners,
     /// When each look that has not ended began.
     looks: Vec<Instant>,
@@ -50,14 +52,12 @@ impl ForeignReads {
         self.watches.borrow_mut().get_mut(&ino).map(change)
     }
 
-    /// The direct readers among the threads' processes, or all of those if they cannot be searched.
-    fn search(&self, threads: Vec<u32>) -> Vec<u32> {
-        let all = Vec::from_iter(BTreeSet::from_iter(threads.into_iter().filter_map(caller::process_of)));
+    /// The direct readers among the processes and their forks, other than the `known` ones. `None` if that cannot be seen.
+    fn search(&self, processes: BTreeSet<u32>, known: BTreeSet<u32>) -> Option<BTreeSet<u32>> {
         if self.glances.are_resting() {
-            return all;
+            return None;
         }
-        let processes = all.clone();
-        self.glances.take(move || direct_readers(processes)).unwrap_or(all)
+        self.glances.take(move || direct_readers(&with_forks(processes) - &known))
     }
 }
 
@@ -88,11 +88,22 @@ impl Server {
         if began < watch.next_search {
             return Vec::new();
         }
-        let found = self.foreign_reads.search(self.pages.readers(ino));
+        let mut users = self.pages.users(ino);
+        [&mut users, &mut watch.direct_readers]
+            .into_iter()
+            .for_each(|it| it.retain(|&it| !caller::is_gone(it)));
+        let mut found = match self.foreign_reads.search(users.clone(), watch.direct_readers.clone()) {
+            Some(new) => {
+                watch.direct_readers.extend(new);
+                BTreeSet::new()
+            }
+            None => users,
+        };
+        found.extend(&watch.direct_readers);
         if found.is_empty() {
             watch.next_search = began + (larkfs_runtime::now() - began) * SEARCH_PAUSE_FACTOR;
         }
-        found
+        Vec::from_iter(found)
     }
 
     /// `None` if this look, or an earlier one, is stuck.

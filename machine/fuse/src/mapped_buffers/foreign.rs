@@ -1,6 +1,6 @@
 //! Direct reads of a local disk into a shared mapping of the mount, as `/proc` shows them.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::fs::{self, File};
 use std::ops::Range;
 use std::os::unix::fs::FileExt;
@@ -17,17 +17,29 @@ use crate::caller::{self, Activity};
 use crate::guard::PAGE_BYTES;
 use crate::mappings::DeviceNumber;
 
-/// Of all the processes that are searched at a time.
-const DESCRIPTORS_MAX: usize = 1024;
 /// A thread that has worked for so long, and has finished no read, is not on its way into one.
 const PINNING_TIME_MAX: Duration = Duration::from_millis(10);
 
 /// Of each thread that was found running: how many reads it had finished, and for how long it had worked.
 pub(crate) type Runners = BTreeMap<u32, (u64, Duration)>;
 
+/// The processes with their forks, which inherit mappings and need no request to use the pages that are present.
+/// A child that has taken another name has most likely run another program, and so has lost those mappings.
+pub(crate) fn with_forks(mut processes: BTreeSet<u32>) -> BTreeSet<u32> {
+    let mut parents = Vec::from_iter(processes.iter().copied());
+    while let Some(parent) = parents.pop() {
+        for thread in caller::siblings(parent) {
+            let is_fork = |&child: &u32| caller::read(child, "comm") == caller::read(thread, "comm");
+            parents.extend(
+                caller::children(thread).into_iter().filter(is_fork).filter(|&it| processes.insert(it)),
+            );
+        }
+    }
+    processes
+}
+
 /// Those of the processes that have a local file open with `O_DIRECT`. Each of them can keep this waiting.
-pub(crate) fn direct_readers(mut processes: Vec<u32>) -> Vec<u32> {
-    let each = DESCRIPTORS_MAX / processes.len().max(1);
+pub(crate) fn direct_readers(mut processes: BTreeSet<u32>) -> BTreeSet<u32> {
     let is_direct = |info: String| {
         let flags =
             info.lines().find_map(|line| i32::from_str_radix(line.strip_prefix("flags:")?.trim(), 8).ok());
@@ -35,7 +47,7 @@ pub(crate) fn direct_readers(mut processes: Vec<u32>) -> Vec<u32> {
     };
     processes.retain(|process| {
         let descriptors = fs::read_dir(format!("/proc/{process}/fdinfo")).into_iter().flatten().flatten();
-        let direct = descriptors.take(each).filter(|it| fs::read_to_string(it.path()).is_ok_and(is_direct));
+        let direct = descriptors.filter(|it| fs::read_to_string(it.path()).is_ok_and(is_direct));
         direct
             .filter_map(|it| it.file_name().to_str()?.parse().ok())
             .any(|it| is_local_descriptor(*process, it))
