@@ -85,6 +85,17 @@ A search that has worked for 250 ms is given up, and each of those processes the
 **Cost.** Each `open` for reading of a file that is open for reading and writing, and each new thread that has a page of it filled, reads a file of `/proc` once or twice. In a development build on a busy host,
 200 calls of `msync` took 0.7 s against 0.4 s in a process with 15,000 descriptors, and no longer in one with few. Dropping 16 MiB of dirty pages took no longer, except for a direct reader that used to be missed. No format changes.
 
+## Entries of a ring that misled
+**How it showed.** A read through io_uring lost its bytes if its entry had been used again for a read into other pages of the mapping, or for a read in parts of earlier bytes of the same file.
+
+**Cause.** Only the pages that the ring showed were watched. And an entry for a read in parts counted as the request's although its parts ended before that.
+
+**Fix.** If any read in the rings goes into a shared mapping, or none has parts that reach the request, all of the process's mappings count. Of the reads that cannot be the request's, the first 256 are looked at.
+
+**Test.** Both shapes of `kernel/ring_read_whose_entry_misleads.py` fail without this.
+
+**Cost** (reasoned). A program that reads into a mapping through io_uring has a read made again after a write-back of any of its mappings. Before Linux 6.13, a read in parts gives `EAGAIN` instead. No format changes.
+
 ## What is left
 - *An asynchronous direct read of another file system, or a direct read of one with no disk.* Linux forces this. It drops pinned pages at every `mmap`, asks nobody, and shows the pin to nobody (see "Left open").
   Waiting does not help, since nothing says when the read has ended. Nor does keeping the dropped page in a pipe, the one cure that was left: the program hears of its read's end first, and its next load finds a new page without the bytes.

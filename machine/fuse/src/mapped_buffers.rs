@@ -96,7 +96,7 @@ enum Buffers {
     /// The addresses to which the bytes of a read go, in order. If one `io_submit` asks for the same bytes several times,
     /// nothing says which of its reads this is, so there is a list for each.
     Certain(Vec<Vec<Range<u64>>>),
-    /// Any of these may be the buffer of another read, which must be left alone.
+    /// Those of the process's recent reads. Any of them may be another read's, which must be left alone.
     Possible(Vec<Range<u64>>),
 }
 
@@ -143,15 +143,18 @@ fn mappings_for(thread: u32, device: DeviceNumber, buffers: &[Range<u64>]) -> Ve
     before_last.filter(|it| it.device == device && it.is_shared_for_writing).collect()
 }
 
-/// Of each mapping, one part that covers all the buffers in it.
+/// All of the process's mappings, if one of the buffers lies in any. The read's own buffer may not be among those.
 fn possible_parts(thread: u32, device: DeviceNumber, buffers: Vec<Range<u64>>) -> Vec<MappedPart> {
-    let part = |Mapping { addresses, ino, offset, .. }| {
-        let inside = buffers.iter().map(|it| it.start.max(addresses.start)..it.end.min(addresses.end));
-        let all = inside.filter(|it| !it.is_empty()).reduce(|a, b| a.start.min(b.start)..a.end.max(b.end))?;
-        let offset = offset.saturating_add(all.start - addresses.start);
-        Some(MappedPart { ino, offset, of_read: 0..(all.end - all.start) as usize })
+    let ours = mappings_for(thread, device, &[rings::ALL_MEMORY]);
+    let has_buffer = |Mapping { addresses, .. }: &Mapping| {
+        buffers.iter().any(|it| it.start.max(addresses.start) < it.end.min(addresses.end))
     };
-    mappings_for(thread, device, &buffers).into_iter().filter_map(part).collect()
+    let whole = |&Mapping { ref addresses, ino, offset, .. }: &Mapping| MappedPart {
+        ino,
+        offset,
+        of_read: 0..(addresses.end - addresses.start) as usize,
+    };
+    if ours.iter().any(has_buffer) { ours.iter().map(whole).collect() } else { Vec::new() }
 }
 
 fn mapped_parts(thread: u32, device: DeviceNumber, buffers: Vec<Range<u64>>) -> Vec<MappedPart> {

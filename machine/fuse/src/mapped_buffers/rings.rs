@@ -16,7 +16,7 @@ use crate::wire::abi::ReadIn;
 
 const CANDIDATES_MAX: usize = 256;
 /// For a read with no entry that shows its buffer, or with too many.
-const ALL_MEMORY: Range<u64> = 0..u64::MAX;
+pub(super) const ALL_MEMORY: Range<u64> = 0..u64::MAX;
 /// The flag of `io_uring_enter` by which its first argument is not a descriptor.
 const HAS_REGISTERED_RING: u64 = 1 << 4;
 
@@ -31,8 +31,8 @@ fn is_worker(line: &str) -> bool {
 }
 
 pub(super) fn buffers_of(thread: u32, line: &str, file: (DeviceNumber, Ino), read: ReadIn) -> Buffers {
-    let possible = ring_entries(thread).into_iter().filter(|it| !it.is_write && it.may_cover(read.offset));
-    let mut entries = of_file(thread, file, possible);
+    let reads = Vec::from_iter(ring_entries(thread).into_iter().filter(|it| !it.is_write));
+    let mut entries = of_file(thread, file, reads.iter().copied().filter(|it| it.may_cover(read.offset)));
     if let Some(ring) = ring_being_submitted(thread, line) {
         entries.retain(|it| it.ring == Some(ring));
         if let [entry] = entries[..]
@@ -41,23 +41,28 @@ pub(super) fn buffers_of(thread: u32, line: &str, file: (DeviceNumber, Ino), rea
             return Buffers::Certain(vec![list]);
         }
     }
-    if entries.is_empty() || entries.len() > CANDIDATES_MAX {
+    let shows_buffer = |entry: &Entry| {
+        let asked = parts(thread, entry).zip(entry.offset).map(|(vectors, offset)| Read {
+            descriptor: 0,
+            offset,
+            vectors,
+        });
+        asked.is_none_or(|asked| part_of(&asked, read).is_some_and(|it| !it.is_empty()))
+    };
+    if entries.len() > CANDIDATES_MAX || !entries.iter().any(shows_buffer) {
         return Buffers::Possible(vec![ALL_MEMORY]);
     }
-    Buffers::Possible(entries.into_iter().flat_map(|entry| possible_buffers(thread, entry, read)).collect())
+    // The read's own entry may have been used again. The others then tell whether the program reads into mappings at all.
+    let own = entries.iter().map(|it| parts(thread, it).unwrap_or(vec![(ALL_MEMORY.start, ALL_MEMORY.end)]));
+    let others = reads.iter().take(CANDIDATES_MAX).filter_map(|it| parts(thread, it));
+    Buffers::Possible(
+        own.chain(others).flatten().map(|(start, len)| start..start.saturating_add(len)).collect(),
+    )
 }
 
-fn possible_buffers(thread: u32, entry: Entry, read: ReadIn) -> Vec<Range<u64>> {
-    let Entry { is_vectored, offset, address, count, .. } = entry;
-    match (address.and_then(|address| vectors(thread, address, count, is_vectored)), offset) {
-        (None, _) => vec![ALL_MEMORY],
-        (Some(vectors), Some(offset)) => {
-            part_of(&Read { descriptor: 0, offset, vectors }, read).unwrap_or_default()
-        }
-        (Some(vectors), None) => {
-            vectors.into_iter().map(|(start, len)| start..start.saturating_add(len)).collect()
-        }
-    }
+/// The start and the length of each part of an entry's buffer.
+fn parts(thread: u32, entry: &Entry) -> Option<Vec<(u64, u64)>> {
+    vectors(thread, entry.address?, entry.count, entry.is_vectored)
 }
 
 /// The program cannot have touched an entry whose submission has not returned. A thread that is in `io_uring_enter` may
@@ -75,8 +80,8 @@ fn ring_being_submitted(thread: u32, line: &str) -> Option<Ino> {
 }
 
 fn exact_buffers(thread: u32, entry: Entry, read: ReadIn) -> Option<Vec<Range<u64>>> {
-    let Entry { is_vectored, descriptor, offset, address, count, .. } = entry;
+    let Entry { descriptor, offset, .. } = entry;
     // Another thread may have moved the position since the read took it.
     let offset = offset.or_else(|| position(thread, descriptor?).filter(|&it| it == read.offset))?;
-    part_of(&Read { descriptor: 0, offset, vectors: vectors(thread, address?, count, is_vectored)? }, read)
+    part_of(&Read { descriptor: 0, offset, vectors: parts(thread, &entry)? }, read)
 }
