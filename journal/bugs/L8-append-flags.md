@@ -61,6 +61,18 @@ Two machines wrote 400 alternate records each past the end of one file: by `pwri
 
 **Test.** `a_write_that_needs_a_hole_finds_none_where_its_own_nodes_append_has_landed`. **Cost** (reasoned). One more commit for such a write, if its file has buffered writes. No format changes.
 
+## An append overwrote a save beside a `stat`
+**How it showed.** With that cured, the same programs still lost about one record in forty if a thread kept asking for the log's size.
+
+**Cause.** The answer to a `stat` can change the size too, and the kernel may throw it away. The node took a size that such an answer had raised for replaced at once, and one that it had lowered at the next write.
+An append at the kernel's true end then passed for a write in place.
+
+**Fix.** Every size that an answer replaces now counts as a former end. If the file is open for writing without `O_APPEND`, it does so until a notice, a renewal or a truncation has made the kernel's size certain.
+
+**Tests.** `writes/mixed_appends.py` lost 18 of 1,310 records without this. `a_size_that_an_answer_has_replaced_counts_until_the_kernel_is_known_to_have_taken_that` covers the rule.
+
+**Cost** (reasoned). A renewal that finds such a file resized asks twice. A plain write with hidden flags is refused once if it is aimed at a former end that still counts. No format changes.
+
 ## What is left
 Both forms need an entry of the ring that has been used again while its write is under way. `generic_write_checks_count` in `fs/read_write.c` puts the size in the place of an append's offset, and `fuse_write_flags` in `fs/fuse/file.c`
 sends the descriptor's flags alone. So the two readings give requests that are equal in every bit, and no wait tells them apart. Only a program loaded into the kernel could, by private structures that change between versions.

@@ -175,13 +175,22 @@ impl Copies {
             self.renewed.notify();
         }
         self.await_extension(ino).await;
+        let is_renewed = self.renew_once(ino).await;
+        if is_renewed && !self.is_size_sure(ino) && self.former_ends.borrow().is_unsettled(ino) {
+            // Only a renewal during which no other size is shown makes the size sure.
+            self.renew_once(ino).await;
+        }
+        self.allow_extension(ino);
+        is_renewed
+    }
+
+    async fn renew_once(&self, ino: Ino) -> bool {
         let (before, renewal) = (self.entry(ino), self.guard.renew(ino));
         let is_renewed = match self.is_privileged {
             true => renewal.await,
             false => self.host.timeout(UNPRIVILEGED_HOLD_MAX, renewal).await.unwrap_or(false),
         };
         before.filter(|_| is_renewed).inspect(|&before| self.ledger.borrow_mut().confirm(ino, before));
-        self.allow_extension(ino);
         is_renewed
     }
 
@@ -249,6 +258,7 @@ impl Copies {
         let entry = self.note(&attr);
         if change.size.is_some() {
             // The caller holds the inode's lock until the kernel has this size, so no write is placed by the old one.
+            self.former_ends.borrow_mut().settle(ino);
             self.former_ends.borrow_mut().note_no_write(ino, self.has_growth(ino));
         }
         self.imposed.borrow_mut().push(Imposed { ino: attr.ino, entry, delivery });
@@ -325,9 +335,9 @@ impl Copies {
         self.count_taken();
         self.note_size_for_fills(attr.ino, attr.size);
         if let Some(former) =
-            self.shown_size(attr.ino).filter(|&it| it > attr.size && self.pages.is_open(attr.ino))
+            self.shown_size(attr.ino).filter(|&it| it != attr.size && self.pages.is_open(attr.ino))
         {
-            self.former_ends.borrow_mut().add(attr.ino, former);
+            self.former_ends.borrow_mut().note_answer(attr.ino, former);
         }
         self.ledger.borrow_mut().show(attr, || !self.device.has_inode(attr.ino))
     }
@@ -338,6 +348,10 @@ impl Copies {
             Need::Rights => entry.rights.is(Rights::of(attr)),
             Need::Size => entry.size.is(attr.size),
         })
+    }
+
+    fn is_size_sure(&self, ino: Ino) -> bool {
+        self.entry(ino).is_some_and(|entry| entry.size.is(entry.size.last_shown))
     }
 
     fn entry(&self, ino: Ino) -> Option<Entry> {

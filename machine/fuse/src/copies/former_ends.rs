@@ -26,6 +26,8 @@ pub(super) struct FormerEnds {
     writers: BTreeSet<(Ino, Handle)>,
     /// The files whose lock the guard is waiting for.
     probed: BTreeSet<Ino>,
+    /// The files whose size an answer has changed. The kernel may have thrown that away, and kept a former end.
+    unsettled: BTreeSet<Ino>,
     /// The open files whose size is to be lowered when the guard next has their lock.
     overlong: BTreeSet<Ino>,
 }
@@ -41,6 +43,32 @@ impl FormerEnds {
         if sizes.len() > SIZES_MAX {
             sizes.pop_last();
         }
+    }
+
+    /// For an answer that gives an open file another size.
+    pub fn note_answer(&mut self, ino: Ino, former: u64) {
+        self.add(ino, former);
+        self.unsettled.extend(self.has_writer(ino).then_some(ino));
+    }
+
+    pub fn is_unsettled(&self, ino: Ino) -> bool {
+        self.unsettled.contains(&ino)
+    }
+
+    /// A notice has raised the kernel's size to the `size` that it was last shown, unless it has kept a larger one.
+    pub fn note_raised(&mut self, ino: Ino, size: u64) {
+        if self.sizes.get(&ino).and_then(BTreeSet::last) <= Some(&size) {
+            self.settle(ino);
+        }
+    }
+
+    fn has_writer(&self, ino: Ino) -> bool {
+        self.writers.range((ino, Handle(0))..=(ino, Handle(u64::MAX))).next().is_some()
+    }
+
+    /// The kernel has the size that it was last shown.
+    pub fn settle(&mut self, ino: Ino) {
+        self.unsettled.remove(&ino);
     }
 
     fn contains(&self, ino: Ino, size: u64) -> bool {
@@ -62,21 +90,19 @@ impl FormerEnds {
     /// No write is on its way, because the lock is held or the file is closed. But a notice may be.
     pub fn note_no_write(&mut self, ino: Ino, has_growth: bool) {
         self.probed.remove(&ino);
-        if !has_growth {
+        if !has_growth && !self.is_unsettled(ino) {
             self.sizes.remove(&ino);
         }
     }
 
     pub fn closed(&mut self, ino: Ino) {
         self.overlong.remove(&ino);
+        self.settle(ino);
         self.note_no_write(ino, false);
     }
 
     fn begin_probe(&mut self, ino: Ino) -> bool {
-        self.has_any(ino)
-            && self.writers.range((ino, Handle(0))..=(ino, Handle(u64::MAX))).next().is_some()
-            && self.probed.len() < PROBES_MAX
-            && self.probed.insert(ino)
+        self.has_any(ino) && self.has_writer(ino) && self.probed.len() < PROBES_MAX && self.probed.insert(ino)
     }
 }
 
@@ -141,6 +167,19 @@ mod tests {
         assert!(ends.contains(FILE, 0));
         ends.note_no_write(FILE, false);
         assert!(!ends.contains(FILE, 0));
+    }
+
+    #[test]
+    fn a_size_that_an_answer_has_replaced_counts_until_the_kernel_is_known_to_have_taken_that() {
+        let mut ends = FormerEnds::default();
+        ends.writers.insert((FILE, Handle(1)));
+        ends.note_answer(FILE, 4);
+        ends.note_no_write(FILE, false);
+        ends.note_written(FILE, 6);
+        assert_eq!(ends.sizes[&FILE], [6].into());
+        ends.settle(FILE);
+        ends.note_no_write(FILE, false);
+        assert!(!ends.has_any(FILE));
     }
 
     #[test]

@@ -1,0 +1,49 @@
+"""Each of two machines appends to one log by turns with O_APPEND, and with RWF_APPEND through a ring whose entries do not stay.
+
+Meanwhile it asks for the log's size. An append through the ring may be refused. Exits 1 if one that has succeeded is missing.
+"""
+from kernel_cases import *
+from pathlib import Path
+
+sys.path.append(str(Path(__file__).resolve().parents[3] / "posix/scenarios"))
+from asynchronous import LastingRing
+
+APPENDS = 500
+
+
+def append(path, access, name):
+    plain, appending, ring, accepted = os.open(path, access), os.open(path, os.O_WRONLY | os.O_APPEND), LastingRing(), []
+
+    def ask():
+        while not is_done:
+            os.fstat(plain), os.stat(path)
+    is_done = False
+    asker = in_background(ask)
+    for number in range(APPENDS):
+        record = b"%s%08d\n" % (name, number)
+        try:
+            if number % 2:
+                os.write(appending, record)
+            else:
+                ring.begin_write(plain, record, 0, os.RWF_APPEND), ring.erase_entries(), ring.result()
+            accepted.append(record)
+        except BlockingIOError:
+            pass
+    is_done = True
+    asker.join(), os.fsync(appending), os.fsync(plain)
+    save(f"{path}.{name.decode()}", b"".join(accepted))
+
+
+def shape(name, access):
+    def case(_, a, b, c):
+        save(a, b"")
+        for child in in_child(lambda: append(a, access, b"a")), in_child(lambda: append(b, access, b"b")):
+            os.waitpid(child, 0)
+        log, *accepted = (set(Path(c + ending).read_bytes().split()) for ending in ("", ".a", ".b"))
+        missing = set.union(*accepted) - log
+        return bool(missing), f"{len(missing)} of {sum(map(len, accepted))} records are missing"
+    case.__name__ = name
+    return case
+
+
+main([shape("only_for_writing", os.O_WRONLY), shape("also_for_reading", os.O_RDWR)])
