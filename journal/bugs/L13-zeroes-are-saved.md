@@ -100,5 +100,12 @@ A search that has worked for 250 ms is given up, and each of those processes the
 - *An asynchronous direct read of another file system, or a direct read of one with no disk.* Linux forces this. It drops pinned pages at every `mmap`, asks nobody, and shows the pin to nobody (see "Left open").
   Waiting does not help, since nothing says when the read has ended. Nor does keeping the dropped page in a pipe, the one cure that was left: the program hears of its read's end first, and its next load finds a new page without the bytes.
   Refusing does not help either, since pinning a page that is present sends no request. Only refusing every shared mapping for writing would.
-- *A look that takes over 5 s.* The look can wait for an `mmap` that is waiting for this very write-back, so it must end. Failing the write-back does not stop the drop. Reporting a loss each time that a look is given up has not been tried.
-- *A read through io_uring whose entry shows another buffer.* The kernel's copy of the entry cannot be read. Refusing every such read after any write-back of its process's mappings has not been tried, since it would give `EAGAIN` to reads into ordinary memory.
+- *A look or a drop that takes over 5 s.* Tried, and failed. The look can wait for an `mmap` that is waiting for this very write-back, so it must end, and a slow drop holds up a recall. Failing the write-back does not stop the drop.
+  So a loss was reported whenever the node had stopped looking at a direct reader and a page came back unchanged. A program that had an idle direct descriptor and cleared 64 MiB of a mapping then got `EIO` from `msync`,
+  because another machine saved one byte. It had read nothing.
+- *A first direct descriptor that is opened just after a search has found none.* Tried, and failed. Linux tells nobody of that `open`, so the node would have to search at every write-back. With that, another machine's save waited 2.3 s against 0.4 s
+  for 16 MiB of any program's dirty pages. With 900 descriptors it waited 5.4 s, so the drop reached the limit above, and the node stopped looking altogether.
+- *A fork that fills no page, and has changed its name or lost its parent.* Not tried. It would take a search of all the machine's processes at each write-back, which is slower still. The same goes for a process that was sent the descriptor.
+- *A read through io_uring whose entry now shows the same bytes going to ordinary memory* (`kernel/ring_read_whose_entry_misleads.py into_ordinary_memory`). Tried, and failed. The kernel's copy of the entry cannot be read,
+  so all of a process's mappings were made to count for every read whose entry is not certain. That cured the case. But 400 reads into ordinary memory took 8.2 s against 0.8 s beside a thread that stored and saved,
+  and on busy cores one of 400 gave `EAGAIN`. Before Linux 6.13, every such read in parts that follows a write-back would (reasoned).

@@ -78,7 +78,8 @@ Both forms need an entry of the ring that has been used again while its write is
 sends the descriptor's flags alone. So the two readings give requests that are equal in every bit, and no wait tells them apart. Only a program loaded into the kernel could, by private structures that change between versions.
 [W18](W18-ring-appends-are-refused.md) says why the kernel's size cannot be made right beforehand.
 - **`RWF_NOAPPEND` appends** if its offset is no less than the smallest size that the kernel may have had (`writes/noappend_entry_reused.py`). Where the offset is such a size, that is forced:
-  to refuse it would fail ordinary `O_APPEND` writers of a shared log whenever their ring is busy. Other offsets could be refused if the node knew every size exactly. That was not tried, since each mistake would fail an ordinary append.
+  to refuse it would fail ordinary `O_APPEND` writers of a shared log whenever their ring is busy. Refusing all other offsets was tried, and failed. Of 3,958 ordinary appends with `O_APPEND` through busy rings on two machines, 354 got `EOPNOTSUPP`,
+  most likely because the node cannot know which answers to `stat` the kernel has kept. That was before the cure above, which keeps former ends only for files that are open without `O_APPEND`.
 - **`RWF_APPEND` lands in a hole at the old end** if another machine makes that hole at the same moment. It overwrites nothing. To refuse it would fail machines that fill separate parts of one file through busy rings.
 
 A node that cannot see its callers knows neither flag, and loses nothing by that ([L27](L27-unseen-appends-overwrite.md)).

@@ -43,6 +43,12 @@ Records of over 512 KiB are not compared, since the kernel may split them, and t
 **The ring can mislead.** A plain write at the very end of a file is appended if its entry has been used again while it is under way, no other entry covers its place, and the ring has an append of the same bytes to the same file.
 If another machine lengthens the file just then, the write lands after that machine's bytes, and its own place may stay a hole (`writes/ring_write_beside_its_twin.py same_file`).
 No program is known to write so, whereas every program that shared a log in this way had a third of its appends refused.
+A cure was tried, and failed. The ring was believed only if its counters showed one request under way. The misplaced write was then refused, but so were 144 of 400 ordinary appends that two machines submitted four at a time.
+The counters do not say which entries are under way, so they allow no finer rule.
+
+**A plain `write` gives `EINTR` if two nodes that cannot see their programs race for the end of one file.** That is forced by points 1 and 2 above: the request equals that of `RWF_APPEND`, and its place has been taken.
+To write it anyway loses appends ([L27](L27-unseen-appends-overwrite.md)). The guard may not trace the program, and `fuse_dev_do_write` in `fs/fuse/dev.c` accepts none of the errors by which the kernel repeats a call.
+Answering that no byte was written was tried, and failed. It cured `echo`, `awk` and `tee`, but `dd` and `cp` then reported a full disk, and a program that looks only for -1 would lose its write in silence.
 
 ## Review
 The fix had brought a wrong answer that was wider than its entry said. An append counted unless its descriptor was seen to be of another file, so one through a registered file, or a descriptor that had since been closed, counted for every file.
