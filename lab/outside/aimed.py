@@ -34,13 +34,17 @@ def outcome(function, *args):
 
 
 @contextlib.contextmanager
-def cluster(count, *options):
+def cluster(count, *options, is_bare_refused=False):
     with tempfile.TemporaryDirectory() as home, Cluster("larkfs", f"{home}/c", count, *options) as c:
         os.chmod(home, 0o755)
+        is_bare_refused and run("mount", "-o", "bind,ro", c.home / "mnt", c.home / "mnt")  # git makes the directories that it misses
         c.up()
         os.mkdir(f"{c.mounts[0]}/w")
         c.dirs = [f"{it}/w" for it in c.mounts]  # a bare mount point has no such directory
-        yield c
+        try:
+            yield c
+        finally:
+            is_bare_refused and run("umount", "-l", c.home / "mnt")
 
 
 def strike(c, nodes, how):
@@ -738,6 +742,241 @@ def replay():
             logs = "".join(it.read_text() for it in c.home.glob("*.log"))
             check("D66 replayed traffic changes nothing", os.listdir(c.dirs[3]) == ["lock"] and outcome(os.write, held, b"x") == "ok" and c.is_ok() and "is down" not in logs, brief(c.status()))
             os.close(held)
+
+
+class Failed(Exception):
+    """A program has failed, and that is in the record."""
+
+
+def farm(kinds=FAULTS):
+    """A render farm's own programs. Each step runs on any node, and what a program confirms by its status is looked at from another."""
+    with cluster(6, "--capacity", "1GiB", is_bare_refused=True) as c:
+        w, original, env = Weather(c), c.home / "original", {**os.environ, "HOME": str(c.home), "LC_ALL": "C"}
+        (original / "maps").mkdir(parents=True)
+        for number, size in enumerate([0, 1, 3000, 4096, 9000, 70_000, 300_000, 2 << 20]):
+            (original / ["", "maps"][number % 2] / str(number)).write_bytes(random.randbytes(size))
+        os.symlink("maps/7", original / "link"), os.chmod(original / "2", 0o751), run("tar", "-C", original, "-cf", f"{original}.tar", ".")
+        (c.home / ".gitconfig").write_text("[user]\nname = a\nemail = a@example.org\n[gc]\nauto = 0\n[maintenance]\nauto = false\n[receive]\nautogc = false\n")
+        tree = lambda top: {os.path.relpath(path := f"{folder}/{name}", top): os.readlink(path) if os.path.islink(path) else (os.stat(path).st_mode, os.stat(path).st_mtime // 1, hashlib.md5(Path(path).read_bytes()).hexdigest())
+                            for folder, _, names in os.walk(top, onerror=lambda it: fail(it.errno)) for name in names if name[0] != "."}  # rsync leaves hidden drafts if it is killed
+        wanted = tree(original)
+
+        def elsewhere():
+            w.node, w.began = random.choice([it for it in range(c.count) if it != w.node]), now()
+            return c.dirs[w.node]
+
+        def step(script, patience=None):
+            """It is killed when the scheduler's patience ends, and counts as over once its output has been closed."""
+            job = subprocess.Popen(["bash", "-euc", script], cwd=elsewhere(), env=env, text=True, errors="replace", stdout=subprocess.PIPE, stderr=subprocess.PIPE, start_new_session=True)
+            try:
+                output, errors = job.communicate(timeout=patience)
+            except subprocess.TimeoutExpired:
+                os.killpg(job.pid, signal.SIGKILL), job.communicate()
+                raise Failed
+            if job.returncode:
+                w.log("error", error=f"{job.returncode} {errors[:200]}", line=script[:60])
+                raise Failed
+            return output.strip()
+
+        def rerun(script, patience):
+            """A first run may be killed and is always repeated, and one that fails, as with its node, is tried again."""
+            for limit in patience, None, None:
+                with contextlib.suppress(Failed, FileNotFoundError):
+                    step(script, limit)
+                    if limit is None:
+                        return
+            raise Failed
+
+        def copies(name):
+            tool = random.choice([f"cp -a {original}/. {name}.new", f"rsync -a {original}/ {name}.new", f"rsync -a --inplace {original}/ {name}.new", f"tar -C {name}.new -xf {original}.tar"])
+            step(f"mkdir {name}.new"), rerun(tool, random.uniform(0.01, 0.4)), step(f"mv {name}.new {name}")
+            w.look("U10 D35 a tree that was copied again after a kill", (found := tree(f"{elsewhere()}/{name}")) == wanted, [name, tool, {k: found.get(k) for k in wanted if found.get(k) != wanted[k]}])
+            w.log("tree", name=name) if random.random() < 0.3 else step(f"rm -r {name}")
+
+        def pushes(name):
+            commit = step(f"git init -q --template= {name}; cd {name}; head -c 50000 /dev/urandom > scene; git add scene; git commit -qm {name}; git rev-parse HEAD")
+            step(f"cd {name}; git repack -adq; git push -q ../shared.git HEAD:refs/heads/{name}")
+            w.log("commit", name=name, commit=commit)
+            w.look("U2 D27 a commit that was pushed", (found := step(f"git -C shared.git rev-parse {name}; git -C shared.git show {name}:scene | cmp - {name}/scene")) == commit, found)
+            step(f"rm -rf {name}")
+
+        def builds(name):
+            step(f"""mkdir {name}; cd {name}; printf 'shader: a.o\\n\\tcc -o shader a.o\\na.o: a.c v.h\\n' > Makefile
+                     printf '#include "v.h"\\nint puts(const char *); int main() {{ puts(V); }}' > a.c""")
+            for version in range(3):
+                step(f"""echo '#define V "{version}"' > {name}/v.h"""), step(f"make -sC {name}")
+                w.look("U2 D30 a program that make has built after an edit elsewhere", (found := step(f"{name}/shader")) == str(version), [name, version, found])
+            step(f"rm -r {name}")
+
+        def frames(name):
+            render = f"import os, random; random.seed('{name}'); f = open('{name}.new', 'wb'); [f.write(random.randbytes(7000)) for _ in range(200)]; f.close(); os.replace('{name}.new', '{name}')"
+            rerun(f'exec python3 -c "{render}"', random.uniform(0.02, 0.15)), step(f"echo {name} >> frames.log")
+            w.log("frame", name=name)
+            source = random.Random(name)
+            w.look("U10 D35 a frame that was rendered again after a kill", step(f"md5sum < {name}; rm {name}")[:32] == hashlib.md5(b"".join(source.randbytes(7000) for _ in range(200))).hexdigest(), name)
+
+        def change(name):
+            sql = f"begin immediate; insert into done values ('{name}', randomblob(3000)); update total set n = n + 1; commit; select n - (select count(*) from done) from total"
+            found = step(f'exec sqlite3 -bail -cmd ".timeout 60000" jobs.db "{sql}"', random.choice([None, None, random.uniform(0, 0.1)]))
+            w.log("row", name=name), w.look("D38 SQLite's tables agree", found == "0", found)
+
+        def named(job):
+            def start(_):
+                with contextlib.suppress(Failed):
+                    job(f"{job.__name__}{os.getpid()}")
+            start.__name__ = job.__name__
+            return start
+
+        w.node, w.job = 0, "set up"
+        step("git init -q --bare shared.git; sqlite3 jobs.db 'create table done (name, filling); create table total (n); insert into total values (0)'")
+        for job in [copies, pushes, builds, frames, change] * 2:
+            w.repeat(0, 0.2, named(job))
+        record = w.blow(kinds)
+        kept, here = lambda kind: [it for it in record if it["kind"] == kind], c.dirs[0]
+        check(f"U10 the last read of {len(kept('tree'))} trees", not (wrong := [it["name"] for it in kept("tree") if tree(f"{here}/{it['name']}") != wanted]), wrong)
+        heads, (status, text) = run("git", "-C", f"{here}/shared.git", "show-ref")[1], run("git", "-C", f"{here}/shared.git", "fsck", "--no-dangling", limit=120)
+        check(f"U10 {len(kept('commit'))} commits, and git fsck", status == 0 and all(f"{it['commit']} refs/heads/{it['name']}" in heads for it in kept("commit")), text[-300:])
+        lines = collections.Counter(Path(here, "frames.log").read_text().splitlines())
+        check(f"D17 {len(kept('frame'))} lines of a log", not (wrong := [it["name"] for it in kept("frame") if lines[it["name"]] != 1]), wrong)
+        rows = run("sqlite3", f"{here}/jobs.db", "pragma integrity_check; select name from done")[1].splitlines()
+        check(f"U10 D38 {len(kept('row'))} rows", rows[0] == "ok" and not {it["name"] for it in kept("row")} - set(rows), rows[0])
+
+
+def calm_farm():
+    farm(())
+
+
+def holes(kinds=FAULTS):
+    """One machine makes holes and stores beside them. Another fills each hole as soon as it sees it (L31)."""
+    with cluster(5, "--capacity", "256MiB") as c:
+        w = Weather(c)
+
+        def puncher(folder):
+            name, slot, grows, progress = str(os.getpid()), random.choice([100, 1500, 5000]), random.random() < 0.3, shared(2)
+            Path(folder, name).write_bytes(b"a" * slot * (1 if grows else 21))
+            home, (other, third) = w.node, random.sample([it for it in range(5) if it != w.node], 2)
+
+            def store():
+                view = mmap.mmap(fd := os.open(f"{folder}/{name}", os.O_RDWR), 0)
+                while not progress[1]:
+                    at = slot * int(progress[0])
+                    view = mmap.mmap(fd, at + slot) if grows else view
+                    view[at] = random.randrange(1, 256)
+                    time.sleep(random.random() * 0.003)
+                view.flush()
+
+            def fill_holes():
+                w.node = other
+                fd = os.open(f"{c.dirs[other]}/{name}", os.O_RDWR)
+                for at in range(slot, 21 * slot, slot):
+                    while os.pread(fd, 1, at + slot - 1) != b"\0":
+                        progress[1] == 2 and os._exit(1), time.sleep(0.0005)
+                    os.pwrite(fd, b"b" * (slot - 1), at + 1), os.fsync(fd)
+
+            def child(work):
+                if pid := os.fork():
+                    return pid
+                (error := outcome(work)) == "ok" or w.log("error", error=error, line=work.__name__)
+                os._exit(error != "ok")
+
+            storer, filler = child(store), child(fill_holes)
+            try:
+                fd = os.open(f"{folder}/{name}", os.O_RDWR)
+                for number in range(1, 21):
+                    LIBC.fallocate(fd, random.choice([0, 16] if grows else [3, 16]), long(number * slot + 1), long(slot - 1)) == 0 or fail(ctypes.get_errno())
+                    progress[0] = number
+                    time.sleep(random.random() * 0.02)
+                progress[1] = 1
+            finally:
+                progress[1] = progress[1] or 2
+                is_filled = (os.waitpid(storer, 0), os.waitpid(filler, 0))[1][1] == 0
+            w.node = third
+            found = Path(c.dirs[third], name).read_bytes()
+            is_filled and w.look("U10 D15 saves into new holes", not (wrong := [at for at in range(slot, 21 * slot, slot) if found[at + 1:at + slot] != b"b" * (slot - 1)]), [name, home, other, slot, grows, wrong])
+
+        for node in range(5):
+            w.repeat(node, 0.1, puncher)
+        w.blow(kinds)
+
+
+def calm_holes():
+    holes(())
+
+
+def long_reads():
+    """A writer saves a file's first mebibyte and then its last. One read of the whole must see a version that there was (W12)."""
+    with cluster(5, "--capacity", "512MiB") as c:
+        w, sizes, saved, begun = Weather(c), [3, 12, 30], shared(3), shared(3)
+        for size in sizes:
+            Path(c.dirs[0], str(size)).write_bytes(bytes(1 << 20) + b"m" * (size - 2 << 20) + bytes(1 << 20))
+
+        def writer(folder, which):
+            begun[which] += 1
+            fd = os.open(f"{folder}/{sizes[which]}", os.O_WRONLY)
+            for at in 0, sizes[which] - 1 << 20:
+                os.pwrite(fd, struct.pack("d", begun[which]) * (1 << 17), at), os.fsync(fd)
+            saved[which] = begun[which]
+
+        def reader(folder):
+            least = saved[which := random.randrange(3)]
+            data = os.pread(os.open(f"{folder}/{sizes[which]}", os.O_RDONLY), 32 << 20, 0)
+            first, last = (memoryview(it).cast("d") for it in (data[:1 << 20], data[-1 << 20:]))
+            ends = [first[0], first[-1], last[0], last[-1]]
+            w.look("U2 U4 D13 one long read", data[1 << 20:-1 << 20] == b"m" * (sizes[which] - 2 << 20) and ends == sorted(ends, reverse=True) and ends[-1] >= least, [len(data), least, ends])
+
+        for node in range(5):
+            node < 3 and w.repeat(node, 0.2, writer, node), w.repeat(node, 0.3, reader)
+        w.blow()
+
+
+def late_stores():
+    """Jobs with unsaved stores are killed on a node that is away, and their files are saved again in place with the old bytes (L23). Jobs that live keep their stores."""
+    with cluster(5, "--capacity", "256MiB") as c:
+        end, turn, landed, lost, errors = now() + SECONDS, 0, [], [], []
+
+        def program(path, stores):
+            code = "import mmap, sys; f = open(sys.argv[1], 'r+b'); m = mmap.mmap(f.fileno(), 0)\nif sys.argv[2] == '1': m[100:200] = m[-100:] = b'k' * 100\nprint(flush=True); input(); m.flush()"
+            return subprocess.Popen([sys.executable, "-Sc", code, path, str(int(stores))], stdin=subprocess.PIPE, stdout=subprocess.PIPE, stderr=subprocess.DEVNULL)
+
+        while now() < end:
+            (here, there, third), how, turn = rng.sample(range(5), 3), rng.choice(["pause", "cut"]), turn + 1
+            files = {f"{turn}.{size}.{fate}.{has_company}": (rng.choice([bytes, rng.randbytes])(size), fate, has_company) for size in (5000, 70_000, 1 << 20) for fate in ("killed", "lives") for has_company in (0, 1)}
+            for name, (data, _, _) in files.items():
+                Path(c.dirs[rng.randrange(5)], name).write_bytes(data)
+            company = [program(f"{c.dirs[here]}/{name}", False) for name, it in files.items() if it[2]]
+            jobs = {name: program(f"{c.dirs[here]}/{name}", True) for name in files}
+            [it.stdout.readline() for it in [*company, *jobs.values()]]
+            strike(c, [here], how), time.sleep(rng.choice([0, 3]))
+            [jobs[name].kill() for name, it in files.items() if it[1] == "killed"]
+            for name, (data, fate, _) in files.items():
+                with open(f"{c.dirs[there]}/{name}", "r+b") as file:
+                    file.write(data) if fate == "killed" else (file.seek(4096), file.write(data[4096:4196]))
+            heal(c, [here], how), time.sleep(rng.choice([0, 2]))
+            [it.communicate(b"\n") for it in [*jobs.values(), *company]]
+            for name, (data, fate, _) in files.items():
+                found = Path(c.dirs[third], name).read_bytes()
+                landed += [(name, how)] * (fate == "killed" and found != data)
+                errors += [(name, how)] * (fate == "lives" and jobs[name].returncode != 0)
+                lost += [(name, how)] * (fate == "lives" and jobs[name].returncode == 0 and found != data[:100] + b"k" * 100 + data[200:-100] + b"k" * 100)
+        check(f"U10 D55 {6 * turn} saves over a killed job's stores", not landed, landed)
+        check(f"D12 {6 * turn} live jobs' stores", not lost, lost), check("D45 and they got no error", not errors, errors)
+
+
+def replacements():
+    """A disk is lost at about the time that an absent node's replicas are replaced. Then that node returns (H18)."""
+    for count in 4, 6:
+        with cluster(count, "--capacity", "128MiB", "--lost-after", "5") as c:
+            sums, disks, end = fill(c.dirs, 4, 100_000), ["data"] * count, now() + SECONDS / 2
+            while now() < end and c.wait(c.is_ok):
+                (away, wiped), wait = rng.sample(range(count), 2), rng.uniform(4.5, 9)
+                strike(c, [away], "kill"), time.sleep(wait), strike(c, [wiped], "kill")
+                disks[wiped] += "+"
+                for node in wiped, away:
+                    c.processes[node].wait(), c.start(node, data=disks[node]), time.sleep(2)
+                is_ok = c.wait(lambda: all(map(c.is_mounted, range(count))) and c.is_ok(away) and c.status(away)["nodes_up"] == count)
+                found = read_back(c.dirs, sums, 20, 8) if is_ok else {}
+                saves = [run("dd", "if=/dev/urandom", f"of={it}/d{i}/new", "bs=100k", "count=1", limit=20)[0] for i, it in enumerate(c.dirs)]
+                check(f"U9 D21 D53 among {count}, {wait:.1f} s apart", set(found) == {"right"} and set(saves) == {0}, (found, saves, brief(c.status(away))))
 
 
 for case in sys.argv[3:]:

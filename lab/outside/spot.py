@@ -99,9 +99,8 @@ def locks():
         c.wait(lambda: os.stat(f"{c.mounts[2]}/unsaved").st_size == 5000, 10)
         check("D23 an unsaved write shows", time.time() - t0 < 3, f"after {time.time() - t0:.1f} s")
         fcntl.flock(fd, fcntl.LOCK_EX)
-        os.kill(c.processes[1].pid, signal.SIGSTOP)
-        run("cp", "-a", "--sparse=always", c.disk(1) / "data", c.home / "clone")
-        os.kill(c.processes[1].pid, signal.SIGCONT)
+        # One child does all three, since a child that starts while the node is paused waits for it as it closes `fd`.
+        run("sh", "-c", 'kill -STOP $0; cp -a --sparse=always "$1" "$2"; kill -CONT $0', c.processes[1].pid, c.disk(1) / "data", c.home / "clone")
         os.mkdir(c.home / "clonemount")
         for turn in range(2):
             status, text = run(BIN, "node", "--data", c.home / "clone", "--listen", f"{c.net}.99:7400", "--key-file", c.home / "key", "--mount", c.home / "clonemount", "--join", f"{c.net}.1:7400", limit=40)

@@ -122,7 +122,7 @@ def main():
     rng, end, totals, sets = random.Random(int(sys.argv[2])), time.time() + float(sys.argv[1]), collections.Counter(), 0
     with tempfile.TemporaryDirectory(dir=os.environ.get("SCRATCH")) as home, Cluster(shutil.which("larkfs"), f"{home}/c", 5, "--capacity", "256MiB", *sys.argv[3:]) as c:
         c.up()
-        live = {}
+        live, killed = {}, []
         while time.time() < end or live:
             for place in range(FILES):
                 if place not in live and time.time() < end:
@@ -151,6 +151,7 @@ def main():
                         continue
                     for pid in pids:
                         os.kill(pid, signal.SIGKILL)
+                    killed = [pid for pid in killed + pids if not os.waitpid(pid, os.WNOHANG)[0]]
                     lines = [line.split(" ", 2) for line in os.pread(report, 1 << 20, 0).decode().splitlines()]
                     if found := collections.Counter(f"{plan[int(it[0]) % 16]} {it[1]}" for it in lines):
                         say(dict(found), plan, [it[2] for it in lines if it[2:]][:2])
