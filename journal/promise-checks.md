@@ -3,6 +3,71 @@
 [lab/outside](../lab/outside/README.md) records what clients send and get back while real nodes fail under load, and judges the record against [a fixed list of promises](../docs/promise-list.md).
 It allows none of the documents' exceptions. Whoever runs it has written none of the code that it checks. Add a section for each check, the newest first.
 
+## The seventh check: 90cc7d9
+It ran `storm`, `gale` and `tangle.py` as they were at d214d2e, and `squall`, `hail`, `rates`, `spot.py` and `aimed.py` from `lab/outside`. The program was a release build, on Linux 7.3.
+20 recorded runs on 5 to 7 nodes made 2.0 million calls under 110 faults, and `aimed.py` made more. At most three ran at once, on six cores of a host with a load of 90 to 300. Seeds were 61002 to 61039.
+`storm rollback` (61006) gave 894 violations, as it must.
+
+**No run showed lost data or a wrong byte.**
+
+| Bug | What the record showed | Kind |
+|---|---|---|
+| [H12](bugs/H12-waiting-programs-cannot-be-killed.md) | On a node that was cut off, one killed program stayed in `open` (`squall callers` 61024). A wait for a directory's lock, behind a live program's change, does the same in a script. That form is new to the known issues | A hang until the node is back |
+| B5 | One `pwrite` took 10.4 s, and several others 5 to 7 s, on disks that were 90% full. One node was just back from a cut, and another was stopped meanwhile (`gale brim` 61002) | A missed time limit |
+| B9 | 12 refusals of files that an absent writer had synced and had mapped | An error |
+| W10 | One `EFAULT` from a mapping, amid appends and truncations | An error |
+
+One `EIO` from `msync`, 3 s after its node had logged that it dropped a killed program's writes, is taken for a late report. SQLite gave `EIO` or "malformed" seven times, each on a node that had been away.
+
+**The `ENOSPC` of the sixth check did not come back, and is still not traced.** Four runs of `gale brim` (61002, 61017, 61038 and 61039) gave none, with the disks up to 93% full.
+
+**`tangle.py` ended every call, twice.** A maintainer's run (52001) made 786,756 calls in ten minutes, and this check's (61009) 852,969. The host did not stand still.
+`tangle.py` never reaped the programs that it killed, and so left about six dead processes a second in `/proc`, where every node of the host searches. A first run (61001) was ended for that, and 61009 had them reaped from outside.
+That may have had a part in the sixth check's standstills, but the run of 52001 left them too. The copy in `lab/outside` now reaps them.
+
+### New cases
+| Case of `aimed.py` | At 90cc7d9 | At ddc2c42, before the fix |
+|---|---|---|
+| `farm` | Under 92 faults, all were right: 358 trees by `cp`, `rsync` and `tar`, 725 frames by Python, 116 commits of `git`, 870 builds by `make` and 738 commits of SQLite | Not run |
+| `holes` (L31) | None of 558 files was damaged | 52 of 102 were |
+| `long_reads` (W12) | None of 1,043 reads showed two versions | 13 of 297 did |
+| `late_stores` (L23) | None of 96 saves was undone, and 96 live jobs kept their stores | 14 of 30 were undone |
+| `replacements` (H18) | The cluster healed with all its data, 11 times | Not run. The bug's window is a few syncs, which this case is unlikely to hit, so its silence means little |
+
+In 443 of those 558 files, mistakes in the case could end the stores early if the file was growing. They were mended before the other 115.
+
+### Verdicts
+"Held" means what it does in the second check.
+
+| Id | Verdict | Evidence |
+|---|---|---|
+| U1, U10, D1, D2, D17, D26 | Held | 10,500 appends; 2,500 frames of jobs; 389 files saved after a killed job; 30 ways to save; `farm`, `reruns`, `holes` and `late_stores` |
+| U2 to U5, U9, D3 to D7, D9 to D16, D22, D25, D42 | Held | Last reads with two down; 18 kinds of damage; an empty disk; power cuts; `mappings`, `readers`, `lengthenings` and `long_reads` |
+| U6 | Held here. B6 is open | With links of 50 Mbit/s, a cut cost 10% and 4% of seven nodes' throughput, and 11% of four nodes', where 1/N is 14% and 25%. For its first 5 s it cost seven nodes 16% and 15%. B6 was measured with 12 and 24 nodes |
+| U11 | Held, lightly | 38 MB/s with four nodes, and 45 and 48 with seven. That is far less than in proportion, perhaps since a node of four has more of the data itself |
+| U7, D46, D51 | Held, but on full disks | Elsewhere the longest wait after one fault was 3.0 s. Beside a clean stop the slowest save took 0.14 s |
+| U8, D31, D33, D39 | Held | `gale`'s owners and `getcwd`, also with the guard frozen or killed; ten kinds of look under a lost lock |
+| U12, D47 | **Broken: B5** | See above |
+| D8, D43, D45 | **Broken: B9, W10** | See above. The comparison with a local directory was not run |
+| D27 to D30, D32, D34 to D36 | Held | 6,900 changes of names; 1,000 handoffs; 1,500 links that were followed |
+| D37 | Held | Six removed or replaced files, after a pause of 570 s |
+| D38, D40, D41 | Held | 10,700 increments; 8,500 locks on ranges; `waiters` and `databases`. A dead holder's lock was free after 1.7 s |
+| D50 | Held | A clone was refused twice with status 78, and the real node kept its lock |
+| D52 | Held | No byte was rebuilt after a stop or a kill of 20 s, and 19 MB for an empty disk. `reboots` ran with seven nodes in place of its eight |
+| D53 | Held | See `tangle.py` above. Every cluster healed |
+| D55 | **Broken: H12** | See above. Handled signals ended waits as stated |
+| D59 | Held here. B12 is open | 62 of 64 MiB on disk. No case here has the load of B12 |
+| D62 | Held, in half | A punch, a truncation and an unlink of 60,000 pieces cost no lease. No request is known that crashes a manager, so that half cannot be checked from outside |
+| D18, D21, D23, D44, D48, D49, D54, D56 to D58, D60, D63 to D69 | Held, lightly | `spot.py` with `locks`, `security`, `full`, `small`, `filled_disk` and `hung_disk`; `cleaner`, `restore`, `replay` and `replacements`; the schedules `net`, `damage`, `admin`, `keys`, `clocks` and `overfill` |
+| D19, D20 | Not checked | Their cases have 18 and 12 nodes, and no cluster here had over seven. For that reason `storm stale`, which gives U9 its old disks, was not run either |
+| D24, D61 | Not checked | `--cached-reads` is gone, and `packaging/test` was not run |
+
+The case `locks` of `spot.py` no longer waits for ever on the node that it has paused.
+
+### A short round at c538001
+That commit has later fixes for B3, H18, L18, L24, S8, W17, W21 and W24. The program was the debug build, and the seeds were from 62001.
+`tangle.py` (three minutes), `farm`, `holes`, `long_reads`, `late_stores`, `gale mix`, `squall away` and `storm crash` showed nothing.
+
 ## The sixth check: 2d931a2 and ddc2c42
 It ran `storm`, `gale` and `tangle.py` as they were at d214d2e, and `squall`, `hail`, `spot.py` and `aimed.py` from `lab/outside`. The program was the debug build of 2d931a2, and then a release build of ddc2c42, on Linux 7.3.
 34 recorded runs on 3 to 14 nodes made 2.8 million calls under 197 faults, and `aimed.py` made more. The host had 32 cores, and mostly a load of 150 to 1,000. Seeds were 51001 to 51060, and 51200 and 51201 for `tangle.py`.
@@ -38,7 +103,7 @@ Calls took up to 18 s in two clusters at the same moment, which points to the ho
 | D8, D27 to D30, D32, D34 to D36 | Held | 22,900 changes of names; 6,800 handoffs; 23,000 looks amid truncations |
 | D38, D40, D41 | Held | 17,800 increments; 8,300 locks on ranges; `waiters` and `databases` |
 | D43, D45 | **Broken: B9, W17, W18** | No error for a stranger to a lost lock; no short `write` in `pipelines`. The comparison with a local directory was not run |
-| D53 | In doubt | It held except while the host stood still |
+| D53 | In doubt | It held except while the host stood still. The seventh check tried it again |
 | D61 | Held | All 13 steps of `packaging/test` at ddc2c42. That is the project's own test, and not a record |
 | D18 to D21, D23, D44, D48, D49, D54, D56 to D60, D63 to D69 | Held, lightly | `spot.py` without its case `locks`; `cleaner`, `restore`, `replay`; the schedules `net`, `paths`, `damage`, `admin`, `keys`, `clocks`, `overfill`, `unequal` and `few` |
 | U6, U11 | Not checked | The host was never quiet |
