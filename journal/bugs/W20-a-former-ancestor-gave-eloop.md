@@ -33,5 +33,6 @@ A thread that is known to be in its second walk already still waits for ten seco
 
 **Test.** That script, which showed the wait in two runs of three without the fix. Its calls now end within 0.1 s of the slow `rename`. No call is slower, and no format changes.
 
-**Not covered** (reasoned). A walk that an unrelated `ESTALE` has already sent round once, and that then meets such a loop and a repair that is hindered for a second, fails with `ESTALE`. No request says which walk it belongs to.
-On a node that is not root, the second walk is held for only a second, and then waits in the lookup as before.
+**Not covered.** A walk that an unrelated `ESTALE` has already sent round once, and that then meets such a loop and a repair that is hindered for a second, fails with `ESTALE`. No request says which walk it belongs to.
+`kernel/loop_in_a_repeated_walk.py` shows that, with a link in another file system that is stale once. Without that, or without the slow `rename`, the same call succeeded.
+On a node that is not root, the second walk is held for only a second, and then waits in the lookup as before (reasoned).

@@ -3,6 +3,8 @@
 use std::process::Command;
 use std::sync::Mutex;
 
+use larkfs_check::{Call, Fault, Line, Recording, Reply};
+
 /// The clusters are sized for two cores.
 static ONE_AT_A_TIME: Mutex<()> = Mutex::new(());
 
@@ -117,4 +119,24 @@ fn a_node_that_is_away_keeps_its_deleted_files_for_ten_minutes_and_never_misread
     for span in ["--fault-seconds=570", "--fault-seconds=640"] {
         drill("pause", &[span, "--file-kib=512", "--mix=1,1,0,0,3,2,1,2,1,1,6,1,1"]);
     }
+}
+
+/// The record has no write that could have filled anything.
+#[larkfs_bugs::open(T1, "the refusal was excused")]
+#[test]
+fn a_drill_that_may_fill_its_disks_does_not_excuse_a_refusal_on_empty_ones() {
+    let scratch = tempfile::tempdir().unwrap();
+    let passes = |name: &str, reply: Reply| {
+        let path = scratch.path().join(name);
+        let recording = Recording::append_to(&path).unwrap();
+        let calls = [(Call::Step("write scene".into()), reply), (Call::Audit, Reply::Done)];
+        for ((call, reply), id) in calls.into_iter().zip(1..) {
+            recording.note(Line::Began { id, node: 0, at: id, call });
+            recording.note(Line::Ended { id, at: id, reply });
+        }
+        let mut lab = Command::new(env!("CARGO_BIN_EXE_larkfs-lab"));
+        lab.args(["check", "judge", "--may-fill"]).arg(path).output().unwrap().status.success()
+    };
+    assert!(passes("saved.jsonl", Reply::Done));
+    assert!(!passes("refused.jsonl", Reply::Failed(Fault::NoSpace)), "the refusal was excused");
 }
