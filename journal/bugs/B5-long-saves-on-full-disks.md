@@ -121,3 +121,6 @@ In the other six runs the very first append was refused after 2 s, as a file of 
 
 **Reads of segments that have lost both parities** were checked by reading only. Such a read fails once, and its next try waits for the late holders, since the file still points there.
 `EIO` still takes the manager's word or a census, so the early failure cannot cause one. Nothing was found in the other two fixes, or in B4's use of margins, also by reading only.
+
+## Tests of narrower forms
+`nor_does_a_long_read_of_data_that_has_moved` and `nor_does_a_save_of_stores_to_data_that_has_moved` each wait 10 s for a hung holder of moved data, and are expected to fail.

@@ -258,3 +258,8 @@ Such saves [now wait](B3-enospc-beside-free-room.md#remnants-after-a-restart).
 
 The documents did not say that a deleted file's bytes can now stay for good, and do now. `the_earlier_places_of_moved_bytes_are_remembered_however_far_apart_the_moves_are` fails with the limit of an hour put back.
 Only read: a remnant keeps its cell and range until its erasure is durable, and a second copy of its fragment replaces it at the next opening, so it cannot be served for other bytes. A drain goes by the index, which has no remnants.
+
+## Tests of narrower forms
+Two tests in `old_disks.rs` are expected to fail. In `so_does_a_snapshot_of_the_last_half_second_however_long_they_are_away`, a saved name is gone after the other two replicas that had it were away for a minute.
+In `nor_does_it_give_an_old_answer_if_it_still_has_the_option_new`, a lone founder says that a saved file is absent.
+No test was tried for a machine that is rolled back with its memory, since the simulator can copy only disks.

@@ -43,3 +43,7 @@ Each edit now knows its *origin*: its handle and its process. All three cases ta
 ## Review of the second fix
 It was read for a way in which a forfeited write could land, and none was found. A commit that is under way is bound to the lease that has ended, and each way back from it passes `give_up_forfeited` before the batch is sent again.
 A write that was waiting for room is judged again before it is buffered. No new run was aimed at it.
+
+## Tests of narrower forms
+In `outside/beside_a_lost_lock.py idle_writer`, a stranger has a file open for writing and stores nothing. Its unlock gives `EIO` once another program's stores to that file have been dropped.
+That is a cost of the fix for [L30](L30-an-unlock-hid-dropped-changes.md), and the case is expected to fail. No test was tried for a relative of such a program.

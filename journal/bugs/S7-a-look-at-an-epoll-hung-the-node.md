@@ -78,3 +78,7 @@ The lineage of each lock's holder is no longer walked for each verdict, with whi
 |---|---|
 | A program with so many descriptors that a look at it and its ancestors takes over 200 ms (`endless_descriptors`), or looks that are both held up | Not tried. The call could wait for a look that runs outside the node's lock, but every caller of `acts_for` would have to be able to wait. Only the first has a test. |
 | A reused number before Linux 6.9 | Not tried, and no test can show it on a later kernel. |
+
+## Tests of narrower forms
+In `security/many_mounts.py`, a program with 32,768 mounts opens a file on which it has an `flock`. The node reads its whole table of mounts, and a stranger's `stat` waited for about 0.6 s.
+No test was tried for an `epoll_wait` and an `exec` that are both held up, or for a look that sleeps at a descriptor.

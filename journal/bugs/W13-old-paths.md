@@ -52,3 +52,7 @@ Pipelines, job control, `gcc` and `gdb`, all working in the mount, ran through t
 - **A program that is being debugged** (`debugged`). It cannot have a second tracer. It could be stopped together with its debugger, for the whole absence. That was not tried.
 - **The moment after a guard is killed.** Its hold ends with it, so a `getcwd` that was waiting goes through. The reserve cannot trace a thread before that, and looks only four times a second.
 - **A guard that gets no core** (`starved_guard`). See [L14](L14-dirty-pages-of-a-paused-node.md#what-is-left).
+
+## Tests of narrower forms
+In `kernel/getcwd_beside_an_old_name.py`, `getcwd` gives `ENOENT` with no fault, because the directory's old name is looked up while another machine moves it.
+No test was tried for a directory that is removed just as another is moved into it.

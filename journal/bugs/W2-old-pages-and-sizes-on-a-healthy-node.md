@@ -53,3 +53,7 @@ Each of these needs the search, for which a recall waits only 250 ms.
 
 One cure would remove the search for most programs, and was not built. The truncation could be failed and repeated, as in `guard/repetition.rs`, with its thread kept back until the pages have gone.
 But the change may be under way by then, so the repeated call would have to take it over, after other calls have had the inode's lock. Every rule about the kernel's size assumes that they have not.
+
+## Tests of narrower forms
+In `kernel/stores_saved_by_munmap.py`, two machines save stores to one file by `munmap`, and a mapping on a third shows old bytes after that has returned. One machine's store alone is seen in time.
+It did not show in 45 rounds while the third node ran freely. So the script keeps that node from its core for 0.4 s, which is well within its lease.

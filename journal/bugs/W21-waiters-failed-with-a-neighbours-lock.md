@@ -78,3 +78,6 @@ By hand, five shells with `exec 9>lock` went through two restarts beside a holde
 | So does one that has closed a copy of its own descriptor, if the lock's opener no longer has that one's (`shell_beside_an_heir`), or the machine has over eight such locks on the file | Not tried; the same cure would serve. Nothing is left to compare its descriptor with, and this is the safe side. |
 | A bystander that is sent the lock's descriptor before the restart does not count, if the locker has none by then, has a second handle, or descends from it (`handed_over_before_a_restart`) | Not tried. Nothing is left to compare its descriptor with. The copies would have to be taken when it opens the file, by a process that outlives the node, and they would keep each file open. To count all such bystanders as holders would fail far more programs. |
 | Nor does one that is sent it later, on a node that is not root, or beyond 1,024 copies | Not tried. Such a node may not be allowed copies, and they would keep the old mount in use, and with it the locks of hidden heirs ([L24](L24-an-unseen-holder-after-a-restart.md)). |
+
+## Tests of narrower forms
+In `outside/beside_a_lost_lock.py writer_that_never_locked`, a stranger has opened the locked file for writing, and gets `EIO` through that descriptor once the lock is lost. The case is expected to fail.

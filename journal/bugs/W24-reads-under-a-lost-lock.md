@@ -54,3 +54,8 @@ One call said that its database was malformed, which is also SQLite's word for a
 
 `looks_under_a_lost_lock.py shared_pages` had once printed nothing for 75 s. That has not recurred, and reading the wait of a fill showed no way to miss a change of locks.
 It was in the minutes of [H17](H17-the-runner-aborted-other-mounts.md), when other cases waited 90 s for clusters that did not start, which is the likely cause.
+
+## Tests of narrower forms
+`outside/beside_a_lost_lock.py new_acl` shows a holder the ACL that the next holder has set.
+In `a_holder_is_not_shown_what_was_changed_just_after_its_lock_was_found_free`, it reads what a machine has saved that only tested the lock. That did not show in 16 runs with all other links whole,
+so the test cuts one link of that machine. Both are expected to fail. No test was tried for `stat` on a node that is not root.

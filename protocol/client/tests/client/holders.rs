@@ -360,6 +360,33 @@ fn a_mapping_that_has_lost_stores_is_not_filled_again() {
     assert_eq!(job.ws[4].run(async move |fs| fs.fill_pages(other, 0, 3).await).unwrap().to_bytes(), "old");
 }
 
+/// The other machine has taken no lock, so it has not waited for the map in which the holder's lease is over.
+#[larkfs_bugs::race(W24, "the holder was shown the change")]
+#[test]
+fn a_holder_is_not_shown_what_was_changed_just_after_its_lock_was_found_free() {
+    let job = Job::new(2, WHOLE);
+    let (tester, data) = (&job.ws[2], job.data);
+    let [lock, changed] = [job.lock_file, job.data_file].map(|ino| tester.open(ino, Access::Write));
+    let save = async move |fs: larkfs_client::Client, text: &'static str| {
+        fs.write_and_save(changed, Place::At(0), text.into(), Default::default()).await.unwrap();
+    };
+    tester.run(async move |fs| save(fs, "old").await);
+    job.cut_off();
+    job.world.run_for(Duration::from_secs(1));
+    // Without that link, the tester hears of the new map late.
+    job.world.cut(&tester.computer, &job.ws[0].computer);
+    let host = tester.computer.host();
+    tester.run(async move |fs| {
+        while fs.test_lock(lock, WHOLE).await.unwrap().is_some() {
+            host.sleep(Duration::from_millis(5)).await;
+        }
+        save(fs, "new").await;
+    });
+    job.heal();
+    let read = job.ws[4].run(async move |fs| fs.by(HOLDER).read(data, 0, 3).await);
+    assert!(!read.is_ok_and(|it| it.to_bytes() == "new"), "the holder was shown the change");
+}
+
 #[test]
 fn the_holder_of_a_lost_lock_is_shown_nothing_that_has_changed_since_and_all_else() {
     // The second time it asks while the lock is still in doubt.
