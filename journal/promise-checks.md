@@ -66,7 +66,8 @@ The case `locks` of `spot.py` no longer waits for ever on the node that it has p
 
 ### A short round at c538001
 That commit has later fixes for B3, H18, L18, L24, S8, W17, W21 and W24. The program was the debug build, and the seeds were from 62001.
-`tangle.py` (three minutes), `farm`, `holes`, `long_reads`, `late_stores`, `gale mix`, `squall away` and `storm crash` showed nothing.
+`hail away` gave 20 refusals of B9, and `storm rollback` 1,021 violations, as it must. These showed nothing: `tangle.py` for three minutes; `storm crash`; `gale mix` twice, and `brim`; `squall away` and `power`;
+`savers` and `locks` of `spot.py`; and `farm`, `holes`, `long_reads`, `late_stores`, `waiters`, `databases`, `snapshots`, `handoffs`, `reruns` and `mappings` of `aimed.py`.
 
 ## The sixth check: 2d931a2 and ddc2c42
 It ran `storm`, `gale` and `tangle.py` as they were at d214d2e, and `squall`, `hail`, `spot.py` and `aimed.py` from `lab/outside`. The program was the debug build of 2d931a2, and then a release build of ddc2c42, on Linux 7.3.

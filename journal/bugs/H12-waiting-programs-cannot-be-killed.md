@@ -46,6 +46,7 @@ The race with the guard's hold was read, and not run: only one of the two can tr
 The seventh [check of the promises](../promise-checks.md) killed ten programs on a node that was cut off, and one of them stayed in `open`, with no request of its own at the node.
 `outside/killed_behind_a_mkdir.py` shows the same. Linux holds a directory's lock while a change to its names waits for the cluster, and an `open` with `O_CREAT` waits for that lock without heeding signals.
 A program that waits in another directory is killed at once. The change is one more call that cannot be made twice, and no cure has been tried.
+The case is marked `race`, since both calls must come to the lock before the lease ends. It showed the bug in six of eight runs on busy cores, and was not set up in the others.
 
 ## What is left
 The wait in `exit` is forced, as shown above. Nothing has been tried for a call that cannot be made twice.
