@@ -32,6 +32,14 @@ In `security/waiting_writes.py`, 1,300 threads take it to about 730 MiB, and nei
 **Cost** (reasoned). A write beyond the share takes two checksums, one more copy and a short-lived thread. Other writes take nothing more.
 The share stays full for longer, since no write leaves it by failing, so the calls that cannot wait are refused for longer. No format changes.
 
+## Review of the waiting
+A reviewer made the share 8 MiB and paused the rest of the cluster, once for 4 s and once beyond the lease. The waiting writes were from a mapping of another file and of the same one, with `O_APPEND`, `RWF_APPEND`, `O_SYNC` and `O_DIRECT`,
+and amid a signal, a `close`, a `rename` and an `fsync`. Each wrote the right bytes, as read on another node. A buffer that was changed or made unreadable gave `ENOMEM`, a killed program ended at once, and neither wrote anything.
+
+**A record had too low a count: fixed.** Before Linux 6.13 the kernel splits an append of many parts, and the node appends all of it for the first request ([W9](W9-long-vectors-and-ring-renames.md)). The second then had to wait for a share, and could not be fetched
+if the descriptor was not at the end. So `writev` returned 114,500 when 500,000 bytes had been appended. Such a request now needs no share. The test is `writes_beyond_a_share.py old_kernel`, in which 12 calls were short without the fix.
+Both runs were of a build that asked for 256 pages, since the test shows nothing on a machine whose own limit has been raised.
+
 ## What is left
 - **`sendfile`, `splice`, AIO and io_uring** (`writes_beyond_a_share.py sendfile`). Their bytes are in a pipe, or at an address that no waiting call shows. To have the guard repeat a `sendfile`, or to put the bytes on the disk, was not tried.
 - **32-bit programs, programs that the node may not look at, and the later parts of an append whose descriptor is not at the end.** Not tried.

@@ -2,16 +2,25 @@
 
 A thread has one request at a time, of at most 1 MiB, so it takes over 500 of them. Some of the calls take several requests.
 With `sendfile`, one such call is then made too, and is the only one that is judged.
+With `old_kernel`, the nodes cannot raise the limit on a request's pages, and some calls append a record that the kernel splits.
+That needs a mount namespace of its own.
 Exits 1 if a call gives `ENOMEM`, is short or writes other bytes, or if the node has grown beyond the share.
 """
 import errno, os, resource, signal, sys, threading, time
 from pathlib import Path
-from common import each, judge, say
+from common import each, judge, run, say
 
 THREADS, MIB = 800, 1 << 20
+LIMIT = "/proc/sys/fs/fuse/max_pages_limit"
 DATA = memoryview(os.urandom(3 * MIB))
 CALLS = [os.write, lambda file, data: os.pwrite(file, data, 1), lambda file, data: os.writev(file, [data[:70001], b"", data[70001:]]),
          lambda file, data: os.pwritev(file, [data[:5], data[5:]], 1)]
+
+
+def append_record(file, data):
+    """From the position that a descriptor has when it has just been opened."""
+    os.lseek(file, 0, os.SEEK_SET)
+    return os.writev(file, [data[at:at + 500] for at in range(0, len(data), 500)])
 
 
 def case(cluster):
@@ -23,7 +32,10 @@ def case(cluster):
 
     def write(number, file):
         data = DATA[number:][:5 * MIB // 2 if number % 21 == 0 else MIB]
-        if CALLS[number % len(CALLS)](file, data) != len(data):
+        call = CALLS[number % len(CALLS)]
+        if "old_kernel" in sys.argv and number % 16 == 2:
+            call, data = append_record, data[:500_000]
+        if call(file, data) != len(data):
             faults.append("a short count")
         elif Path(f"{cluster.mounts[0]}/{number}").read_bytes() != b"." + data:
             faults.append("other bytes")
@@ -56,4 +68,6 @@ def case(cluster):
     return bool(faults) or most > 1000
 
 
+if "old_kernel" in sys.argv and os.path.exists(LIMIT):
+    assert run("mount", "--bind", "-o", "ro", LIMIT, LIMIT)[0] == 0
 judge(case, 3, "--capacity", "2GiB")

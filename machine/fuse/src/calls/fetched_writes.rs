@@ -25,7 +25,9 @@ impl Server {
         write: WriteIn,
         data: Bytes,
     ) -> Result<(Share<'_>, Bytes)> {
-        if let Some(share) = self.waiting_bytes.admit(caller.uid, data.len()) {
+        // To refuse the rest of a record that has been appended whole would give its call too low a count.
+        let counted = if self.long_vectors.has_appended(caller.pid, write, &data) { 0 } else { data.len() };
+        if let Some(share) = self.waiting_bytes.admit(caller.uid, counted) {
             return Ok((share, data));
         }
         let expected = sum(&data);

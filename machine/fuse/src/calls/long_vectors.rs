@@ -42,13 +42,17 @@ impl LongVectors {
     }
 
     /// Whether the request's bytes have been appended already.
-    pub fn take_appended(&self, thread: u32, write: WriteIn, data: &[u8]) -> bool {
-        let rest = self.rests.borrow_mut().remove(&Handle(write.fh));
-        rest.filter(|rest| {
+    pub fn has_appended(&self, thread: u32, write: WriteIn, data: &[u8]) -> bool {
+        self.rests.borrow().get(&Handle(write.fh)).is_some_and(|rest| {
             (rest.thread, rest.offset) == (thread, write.offset) && rest.bytes.starts_with(data)
         })
-        .map(|rest| self.note_appended(thread, write, rest.bytes))
-        .is_some()
+    }
+
+    /// The same, and notes that they have been acknowledged.
+    pub fn take_appended(&self, thread: u32, write: WriteIn, data: &[u8]) -> bool {
+        let has_appended = self.has_appended(thread, write, data);
+        let rest = self.rests.borrow_mut().remove(&Handle(write.fh));
+        rest.filter(|_| has_appended).map(|rest| self.note_appended(thread, write, rest.bytes)).is_some()
     }
 
     pub fn closed(&self, handle: Handle) {
