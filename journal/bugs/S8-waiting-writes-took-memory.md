@@ -40,6 +40,10 @@ and amid a signal, a `close`, a `rename` and an `fsync`. Each wrote the right by
 if the descriptor was not at the end. So `writev` returned 114,500 when 500,000 bytes had been appended. Such a request now needs no share. The test is `writes_beyond_a_share.py old_kernel`, in which 12 calls were short without the fix.
 Both runs were of a build that asked for 256 pages, since the test shows nothing on a machine whose own limit has been raised.
 
+**A killed node never ended: fixed.** A write's bytes lay in a mapping whose pages a lapse dropped while it waited. The thread that fetched them then waited for a page of the node's own mount, which no signal ends.
+When the node was killed, that thread kept its descriptors open, and so the mount alive. It now has no descriptors, so the mount is aborted and the wait ends. The test is `security/killed_while_fetching.py`, which fails without the fix.
+It costs a second short-lived thread for each fetch. The other readings of a caller's memory are unchanged: they follow the kernel's own reading at once.
+
 ## What is left
 - **`sendfile`, `splice`, AIO and io_uring** (`writes_beyond_a_share.py sendfile`). Their bytes are in a pipe, or at an address that no waiting call shows. To have the guard repeat a `sendfile`, or to put the bytes on the disk, was not tried.
 - **32-bit programs, programs that the node may not look at, and the later parts of an append whose descriptor is not at the end.** Not tried.

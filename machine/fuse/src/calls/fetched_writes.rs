@@ -4,6 +4,8 @@
 //! the node keeps only their checksum, and fetches them from there when their turn comes. No request says which part of
 //! a call it is, so that is worked out from the file's position, and nothing is written unless the checksum agrees.
 
+use std::thread;
+
 use crc_fast::{CrcAlgorithm, checksum};
 use larkfs_base::Bytes;
 use rustix::io::Errno;
@@ -35,13 +37,26 @@ impl Server {
         let call = WriteCall::of(&self.host, caller.pid).await.ok_or(Errno::NOMEM)?;
         let turn = self.waiting_bytes.await_turn(caller.uid, write.size as usize);
         let share = self.before_write(caller, write.size, turn).await?;
-        let data = self.read_from_caller(caller, move |thread| fetch(thread, call, write, expected)).await?;
+        let read = move |thread| without_descriptors(|| fetch(thread, call, write, expected));
+        let data = self.read_from_caller(caller, read).await?;
         Ok((share, data.ok_or(Errno::NOMEM)?.into()))
     }
 }
 
 fn sum(bytes: &[u8]) -> u64 {
     checksum(CrcAlgorithm::Crc64Nvme, bytes)
+}
+
+/// The bytes may lie in a mapping of this mount, and no signal ends the wait for such a page. A thread that waited with
+/// the node's descriptors would keep the mount alive after the node had been killed, and so would wait for ever.
+#[expect(unsafe_code)]
+fn without_descriptors<T: Send>(work: impl FnOnce() -> Option<T> + Send) -> Option<T> {
+    let work = || {
+        // SAFETY: the flag gives this thread an empty table of its own, and `work` uses no descriptor of the old one.
+        unsafe { libc::syscall(libc::SYS_close_range, 0u32, u32::MAX, libc::CLOSE_RANGE_UNSHARE) };
+        work()
+    };
+    thread::scope(|scope| thread::Builder::new().spawn_scoped(scope, work).ok()?.join().ok()?)
 }
 
 fn fetch(thread: u32, call: WriteCall, write: WriteIn, expected: u64) -> Option<Vec<u8>> {
