@@ -998,9 +998,11 @@ Verdict: sound. Each needs the option or its code. The drills and the differenti
   **Verdict:** the undoing is exact, by reading. The mark at first excused any of the six unlocks. With the assertion split as the reviewer asked, only a stranger's later ones may fail, which is as strict as it can be.
 - W17: `guard_is_killed_during_a_write` no longer allows the program to be killed. `guard_falls_silent_during_a_write` has lost its mark as an expected failure. It watched for 30 s whether the program died,
   and now waits until the guard has been replaced, drains the pipe, and demands the whole count.
-  **Verdict:** awaited.
+  **Verdict:** stricter. A program that is killed now fails both cases, and the second also proves that the guard was replaced.
 - S8: `security/writes_beyond_a_share.py` was marked `race`, and judged only whether a write gave `ENOMEM`. It is now `fixed`: it always starts all 800 threads, uses four kinds of call, lets the cluster return,
   and demands every count and every byte, and a bound on the node's memory. Its disks are larger, to hold the bytes. With `sendfile` it shows what is left.
+  **Verdict:** stricter. `ENOMEM` still fails it, and so do a short count, a wrong byte and a node that keeps the bytes. The larger disks play no part in the share.
+  The reviewer has added `old_kernel` as a further case, which changes nothing in the other two.
 - L28: `so_it_does_on_a_node_that_is_writing_the_file_already` and `and_beside_many_other_writers` are unchanged, and have lost their marks as expected failures.
   **Verdict:** awaited.
 - L28: `a_second_run_in_place_is_not_blamed_if_the_first_node_returns_before_it_has_saved` has lost its mark. Its steps are now a function that two new tests share, and it also demands that a `rename` before the second run's save is refused.

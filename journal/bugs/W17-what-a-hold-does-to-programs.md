@@ -75,7 +75,15 @@ By hand, eight writers to pipes and sockets went through 21 kills of their guard
 **Cost** (reasoned). Five small reads in `/proc` and nine requests of `ptrace` for each rest, and one private page in a process that has had a call finished. A backtrace of such a thread ends in the vDSO.
 A `seccomp` filter that judges calls by their address sees another one. After the guard's death, a handler with `SA_RESTART` does not end a rest that has yet to move a byte. No format changes.
 
+## Review of the way back
+A reviewer took 16 programs through two holds in the middle of a write, and then again with the guard killed after each hold. Among them were a static program, one of another user, one under a `seccomp` filter, one under `PR_SET_MDWE` and one at a terminal.
+Others wrote from a handler on an alternate stack, or had a handler that used `siglongjmp`, `fork` or `backtrace`, or a second thread that called `fork`, `exec`, `setgid` or `pthread_cancel`. None crashed, and every count agreed with the bytes that were read.
+A Go program had 48 such writes at different depths of its small stacks, and collected garbage meanwhile. The deepest caller of `syscall.Syscall` had 912 bytes of stack left, and the way back takes 200.
+Shadow stacks and two mounts were only reasoned about: the code has no `call` or `ret`, and every guard stores the same bytes.
+
 ## What is left
+- **Unwinding after the guard has died.** The 40 bytes have no table for it. So `pthread_cancel` of a thread that is still in the rest of its call ends it without its destructors. With a live guard they are run. Not tried.
+- **Several guards that die during one call** (reasoned). Each takes another 200 bytes of the stack if the call has moved bytes since the last, and three or four could overrun the stack of a goroutine. Not tried.
 - **A call of several parts whose guard is killed.** The thread finishes the part that it is in, and returns that count, which is right but short. A loop over the parts would need more code in the program. Not tried.
 - **A kernel whose vDSO has no room,** or a program with none. The call is not finished, and is short.
 - **A debugger cannot attach** (`new_debugger`). Forced while there is a hold: `ptrace_attach` gives `EPERM` for a thread that has a tracer. It is a clear error, and without the hold the program would get wrong answers.
