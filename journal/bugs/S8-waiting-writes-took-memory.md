@@ -42,7 +42,7 @@ Both runs were of a build that asked for 256 pages, since the test shows nothing
 
 **A killed node never ended: fixed.** A write's bytes lay in a mapping whose pages a lapse dropped while it waited. The thread that fetched them then waited for a page of the node's own mount, which no signal ends.
 When the node was killed, that thread kept its descriptors open, and so the mount alive. It now has no descriptors, so the mount is aborted and the wait ends. The test is `security/killed_while_fetching.py`, which fails without the fix.
-It costs a second short-lived thread for each fetch. The other readings of a caller's memory are unchanged: they follow the kernel's own reading at once.
+It costs a second short-lived thread for each fetch. The other readings of a caller's memory, as of a `writev`'s record, are unchanged. By the code they can meet the same wait, if a page of such a mapping is missing just then. That was not tried.
 
 ## What is left
 - **`sendfile`, `splice`, AIO and io_uring** (`writes_beyond_a_share.py sendfile`). Their bytes are in a pipe, or at an address that no waiting call shows. To have the guard repeat a `sendfile`, or to put the bytes on the disk, was not tried.
