@@ -1012,3 +1012,6 @@ Verdict: sound. Each needs the option or its code. The drills and the differenti
   **Verdict:** awaited.
 - L27 and W18: `outside/unseen_lengthening.py` and `outside/unseen_write_after_a_truncation.py` are unchanged, and are now marked as fixed.
   **Verdict:** awaited.
+- W21: `strangers_to_a_lost_lock.py sent_after_a_restart` was marked `open`, and is now `fixed`.
+  **Verdict:** stricter. Its steps and its judgement are unchanged, and it must now pass. It and the new cases of that script for W21, W24 and L24 that are marked `fixed` passed 11 runs of 11 on busy cores.
+  `forgotten_by_a_new_run` now refuses to run outside the runner's namespaces, where it would hide the machine's own `/run`.

@@ -49,6 +49,10 @@ With the same directory it is ignored, since it may be a moment behind.
 
 **Cost** (reasoned). One more thread, and a small write with no sync for each lock and unlock. The data directory has one more file once a lock has been taken, which older releases ignore.
 
+**Review.** On ext4, 400 locks and unlocks took at most 25 ms each while the disk was full or frozen, and the copy appeared once there was room. A node started, and granted the lock, with a stale copy and a new `/run`,
+with random bytes for a copy, and from a restored backup. Deleting `locks` under a running node stops it, as with any of its files, and it starts again without.
+By reading: the file is made only after the node has mounted, so the checks for an empty or older directory come first, and a copy from another boot or machine is ignored.
+
 ## What is left
 The copy lacks what happened in the instant before a crash, or while the disk was full or hung. A lock would have to wait for the disk, and fail with it, on every node. That was not tried.
 

@@ -71,6 +71,16 @@ By hand, five shells with `exec 9>lock` went through two restarts beside a holde
 
 **Cost** (reasoned). The copies keep the old mount's memory until the last old lock of a descriptor has gone. No format changes.
 
+## Review of those two fixes
+**The copies could hang the node.** With the old mount's reserve guard stopped, a restarted node hung at its first read, lost its lease, and could not be killed. Without the copies it served.
+Starting a guard closes the child's share of each descriptor, each `close` sends a `FLUSH`, and a mount that a stopped process keeps alive answers none.
+The copies are now in a table of descriptors that one thread has to itself, so no child gets them, and they do not count against the node's limit.
+`strangers_to_a_lost_lock.py beside_a_stopped_reserve` failed before. What remains is in the table below, and is less bad than the overwritten save.
+
+**Queues of shells.** 84 shells opened lock files before a lock, during it and after its loss, beside `bash` and `dash` holders in seven forms. `( flock 9 ) 9>lock`, `exec 9>lock; flock 9`, `flock lock command`,
+a group in braces and a shell with two descriptors gave none of them a false error. Where the locker had opened the file a second time, as in `flock 9 <lock`, the 12 that came after the lock could not make a directory, and could before the fix.
+That form is rare, and the error is on the safe side, so the fix stays. With a crash in place of the pause, none of the 84 was refused.
+
 ## What is left
 | Form | |
 |---|---|
@@ -78,6 +88,7 @@ By hand, five shells with `exec 9>lock` went through two restarts beside a holde
 | So does one that has closed a copy of its own descriptor, if the lock's opener no longer has that one's (`shell_beside_an_heir`), or the machine has over eight such locks on the file | Not tried; the same cure would serve. Nothing is left to compare its descriptor with, and this is the safe side. |
 | A bystander that is sent the lock's descriptor before the restart does not count, if the locker has none by then, has a second handle, or descends from it (`handed_over_before_a_restart`) | Not tried. Nothing is left to compare its descriptor with. The copies would have to be taken when it opens the file, by a process that outlives the node, and they would keep each file open. To count all such bystanders as holders would fail far more programs. |
 | Nor does one that is sent it later, on a node that is not root, or beyond 1,024 copies | Not tried. Such a node may not be allowed copies, and they would keep the old mount in use, and with it the locks of hidden heirs ([L24](L24-an-unseen-holder-after-a-restart.md)). |
+| While a guard of the old mount is stopped, a node that has copies cannot finish ending (`killed_beside_a_stopped_reserve`), nor, by the code, replace itself | Not tried. Closing a copy waits for that guard, as the bystander's own `close` does. Another process would have to hold the copies. |
 
 ## Tests of narrower forms
 In `outside/beside_a_lost_lock.py writer_that_never_locked`, a stranger has opened the locked file for writing, and gets `EIO` through that descriptor once the lock is lost. The case is expected to fail.

@@ -193,7 +193,7 @@ pub(crate) fn open_among(
 /// inode cannot, and names the same mount. A node that may not follow the `link` has only the process's `own`.
 fn info_by_link(link: &Path, own: &Path) -> io::Result<String> {
     match rustix::fs::open(link, OFlags::PATH | OFlags::CLOEXEC, Mode::empty()) {
-        Ok(inode) => fs::read_to_string(format!("/proc/self/fdinfo/{}", inode.as_raw_fd())),
+        Ok(inode) => fs::read_to_string(format!("/proc/thread-self/fdinfo/{}", inode.as_raw_fd())),
         Err(Errno::NOENT) => Err(ErrorKind::NotFound.into()),
         Err(_) => fs::read_to_string(own),
     }

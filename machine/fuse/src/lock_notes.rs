@@ -292,9 +292,10 @@ fn kept_at_first_look(claims: OldClaims, old: &OldMounts) -> OldClaims {
     let search = move || {
         let kept = still_kept(all, &old);
         // On any other node, hidden heirs keep their locks for as long as an old mount is in use.
-        if let Some(handles) = old.handles.upgrade().filter(|_| has_all_privileges()) {
+        if let Some(handles) = old.handles.upgrade().filter(|_| !kept.is_empty() && has_all_privileges()) {
             let devices = old.devices.iter().filter(|&it| *it != old.present.device).cloned().collect();
-            handles.get_or_init(|| OldHandles::copy(kept.values().map(|it| (it.ino, &it.claim)), devices));
+            let claims = kept.values().map(|it| (it.ino, it.claim.clone())).collect();
+            _ = OldHandles::keep(claims, devices).map(|it| handles.set(it));
         }
         _ = sender.send(kept);
     };

@@ -3,10 +3,14 @@
 //! A bystander has opened a locked file for itself, and does not lose anything with the lock. A dead mount sends no word of
 //! a `close`, so one that has exchanged its descriptor for the lock's has as many as before. But nothing can be opened there
 //! either. So the node keeps a copy of each that the bystander has at the restart, and any other may be the lock's.
+//!
+//! The copies are in a table of descriptors that only one thread has. In the node's own, each start of a guard would close
+//! them, and so wait for the old mount, which answers nothing while one of its guards is stopped.
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::ffi::OsStr;
-use std::os::fd::{AsRawFd, OwnedFd};
+use std::os::fd::IntoRawFd;
+use std::sync::mpsc;
 use std::thread;
 use std::time::Duration;
 
@@ -26,24 +30,43 @@ pub(crate) struct OldHandles {
     devices: BTreeSet<String>,
     /// For each file and bystander.
     copies: BTreeMap<(Ino, u32), Vec<Kept>>,
+    /// When this is dropped, the thread that has the copies ends, which closes them.
+    _lifeline: mpsc::Sender<()>,
 }
 
 struct Kept {
-    descriptor: OwnedFd,
+    /// The thread that has it, and its number there.
+    descriptor: (u32, u32),
     /// The lockers that have the file open in this way only, so that it is their lock's and not the bystander's own.
     lockers: Vec<u32>,
 }
 
 impl Kept {
     fn is_same(&self, thread: u32, descriptor: u32) -> Option<bool> {
-        is_same((std::process::id(), self.descriptor.as_raw_fd() as u32), (thread, descriptor))
+        is_same(self.descriptor, (thread, descriptor))
     }
 }
 
 impl OldHandles {
-    pub fn copy<'a>(claims: impl Iterator<Item = (Ino, &'a Claim)>, devices: BTreeSet<String>) -> OldHandles {
-        let (mut handles, mut room) = (OldHandles { devices, copies: BTreeMap::new() }, COPIES_MAX);
-        for (ino, claim) in claims.filter(|(_, it)| !it.is_of_process && !it.bystanders.is_empty()) {
+    pub fn keep(claims: Vec<(Ino, Claim)>, devices: BTreeSet<String>) -> Option<OldHandles> {
+        let (report, made) = mpsc::channel();
+        let keep = move || {
+            if leave_shared_descriptors() {
+                let (lifeline, end) = mpsc::channel();
+                _ = report.send(OldHandles::copy(claims, devices, lifeline));
+                _ = end.recv();
+            }
+        };
+        thread::Builder::new().name("old-handles".into()).spawn(keep).ok()?;
+        made.recv().ok()
+    }
+
+    fn copy(claims: Vec<(Ino, Claim)>, devices: BTreeSet<String>, _lifeline: mpsc::Sender<()>) -> OldHandles {
+        let (mut handles, mut room) =
+            (OldHandles { devices, copies: BTreeMap::new(), _lifeline }, COPIES_MAX);
+        for (ino, claim) in
+            claims.into_iter().filter(|(_, it)| !it.is_of_process && !it.bystanders.is_empty())
+        {
             let locker = live_thread(claim.locker);
             let is_there = claim.locker_birth.is_none_or(|it| birth(claim.locker) == Some(it));
             let of_locker = is_there.then(|| handles.descriptors(locker, ino)).flatten().unwrap_or_default();
@@ -100,25 +123,18 @@ impl OldHandles {
 
     fn copies_of(&self, process: u32, ino: Ino, room: usize) -> Option<Vec<Kept>> {
         let pidfd = pidfd_open(Pid::from_raw(process.try_into().ok()?)?, PidfdFlags::empty()).ok()?;
-        let copy = |number: u32| {
-            let descriptor = pidfd_getfd(&pidfd, number.try_into().ok()?, PidfdGetfdFlags::empty()).ok()?;
-            Some(Kept { descriptor, lockers: Vec::new() })
-        };
-        self.descriptors(live_thread(process), ino)
-            .filter(|it| it.len() <= room)?
-            .into_iter()
-            .map(copy)
-            .collect()
+        let copy = |number: u32| pidfd_getfd(&pidfd, number.try_into().ok()?, PidfdGetfdFlags::empty()).ok();
+        let numbers = self.descriptors(live_thread(process), ino).filter(|it| it.len() <= room)?;
+        let copies: Vec<_> = numbers.into_iter().map(copy).collect::<Option<_>>()?;
+        let thread = rustix::thread::gettid().as_raw_pid() as u32;
+        let descriptors = copies.into_iter().map(|it| (thread, it.into_raw_fd() as u32));
+        Some(descriptors.map(|descriptor| Kept { descriptor, lockers: Vec::new() }).collect())
     }
 }
 
-impl Drop for OldHandles {
-    /// Whoever lets go of an old mount last waits while the kernel frees its inodes.
-    fn drop(&mut self) {
-        let copies = std::mem::take(&mut self.copies);
-        if !copies.is_empty() {
-            let _or_they_are_dropped_here =
-                thread::Builder::new().name("unmount".into()).spawn(|| drop(copies));
-        }
-    }
+/// Gives the calling thread a table of its own, with only the three standard descriptors.
+#[expect(unsafe_code)]
+fn leave_shared_descriptors() -> bool {
+    // SAFETY: the other threads keep their table as it is, and this one uses no descriptor that it has not opened since.
+    unsafe { libc::syscall(libc::SYS_close_range, 3_u32, u32::MAX, libc::CLOSE_RANGE_UNSHARE) == 0 }
 }

@@ -13,6 +13,8 @@ With `handed_over_after_a_restart`, the sender then ends. The lock must stay unt
 With `sent_before_a_restart`, the descriptor is sent while the node is down. With `handed_over_before_a_restart`, the sender ends then too.
 With `exchanged_with_the_opener`, it swaps descriptors with the lock's opener, which had closed its own before its child locked through it.
 With `sent_beside_slow_looks`, it is sent the lock's descriptor while another program makes the node's looks slow. With `sent_with_slow_looks`, it does so itself.
+With `beside_a_stopped_reserve`, the node is restarted while its old mount answers nothing, and must serve the new one.
+With `killed_beside_a_stopped_reserve`, it is then killed, and must end.
 With `forgotten_by_a_new_run`, the node is started again with an empty `/run`.
 Exits 1 if that program is refused, or if the lock's heir is not.
 """
@@ -257,6 +259,36 @@ def handed_over_before_a_restart(cluster, a, b, c):
     return handed_over(cluster, a, True, True)
 
 
+@contextlib.contextmanager
+def restart_with_stopped_reserves(cluster, a):
+    def is_reserve(process):
+        with contextlib.suppress(OSError):
+            return (process / "cmdline").read_bytes() == b"larkfs\0reserve-guard\0"
+    save(a, b"o")
+    programs = [Program(lambda: os.open(a, os.O_RDONLY), list), Program(lambda: fcntl.flock(os.open(a, os.O_RDONLY), fcntl.LOCK_EX), list)]
+    reserves = [int(it.name) for it in Path("/proc").glob("[0-9]*") if is_reserve(it)]
+    assert reserves
+    [os.kill(it, signal.SIGSTOP) for it in reserves], cluster.stop(0), cluster.start(0)
+    assert cluster.wait(lambda: cluster.is_mounted(0) and cluster.is_ok())
+    yield
+    [os.kill(it, signal.SIGCONT) for it in reserves], [end(it) for it in programs]
+
+
+def beside_a_stopped_reserve(cluster, a, b, c):
+    with restart_with_stopped_reserves(cluster, a):
+        (reader := Program(list, lambda _: (save(f"{a}.new", b"n"), contents(f"{a}.new"))[1])).go()
+        answer = reader.answer(60)
+    return answer != "b'n'", f"a read on the new mount gave {answer}"
+
+
+def killed_beside_a_stopped_reserve(cluster, a, b, c):
+    with restart_with_stopped_reserves(cluster, a):
+        (node := cluster.processes[0]).kill()
+        has_ended = cluster.wait(lambda: node.poll() is not None, 5)
+    crash(cluster)
+    return not has_ended, f"the killed node has ended: {has_ended}"
+
+
 def exchanged_with_the_opener(cluster, a, b, c):
     def open_for_a_child():
         descriptor, (hear, tell) = os.open(a, os.O_RDONLY), os.pipe()
@@ -325,6 +357,7 @@ def forgotten_by_a_new_run(cluster, a, b, c):
         return lambda: locking(os.open(path, os.O_RDWR | os.O_CREAT), fcntl.LOCK_EX)
     def unlock():
         fcntl.flock(descriptor := os.open(f"{a}.free", os.O_RDWR | os.O_CREAT), fcntl.LOCK_EX), fcntl.flock(descriptor, fcntl.LOCK_UN)
+    assert os.getppid() == 1, "this hides /run, so it needs the namespaces that lab/bugs/run gives it"
     look = lambda _: can_make(f"{a}.{os.getpid()}")
     programs = [Program(unlock, look), Program(hold(a, fcntl.flock), look), Program(hold(f"{a}.other", fcntl.lockf), look)]
     # The copy in the data directory is made in the background.
@@ -339,4 +372,5 @@ def forgotten_by_a_new_run(cluster, a, b, c):
 
 main([thread, process, epoll, many_descriptors, endless_descriptors, waiter, heir_of_a_waiter, sent, exchanged, shell, shell_beside_an_heir,
       sent_after_a_restart, handed_over_after_a_restart, sent_before_a_restart, handed_over_before_a_restart,
+      beside_a_stopped_reserve, killed_beside_a_stopped_reserve,
       exchanged_with_the_opener, sent_beside_slow_looks, sent_with_slow_looks, forgotten_by_a_new_run])
