@@ -71,15 +71,21 @@ Of the first form of that fix, within one zone. No fault was found beyond the sh
 Nobody reports them as garbage, so a save saw no reason to wait. And a shard with unreadable files calls them live, after which the sweep did not ask again for six hours.
 
 **Fix** (`cleaner/src/sweep.rs`). Nothing is given up on any new ground: only a shard's word still makes a remnant of a fragment.
-- A node that has found remnants lets its saves wait for room, until 30 s after its first lease.
+- A node that has found remnants lets its saves wait for room until those have been swept, but for no more than 30 s after its first lease.
 - It asks about those that are left again whenever the cluster ceases to have files that are unavailable, or lost and not accepted.
 
 To count them as free from the start was rejected without a try. Saves could then erase a last copy before its shard had been verified.
 
 **Tests.** `remnants_keep_no_room_from_saves_straight_after_a_restart`, which has lost its mark, and `and_so_they_are_if_the_loss_is_accepted_only_after_the_restart`.
 
-**Cost,** by reasoning. In those 30 s, a save for which there really is no room is refused only at their end. A disk that was over 80% full has no remnants, so a cluster that was full before is not slowed. No format changes.
+**Cost,** by reasoning. A save for which there really is no room is refused only once the sweep is through. No format changes.
 
 **What is left.** While a shard has unreadable files, its remnants keep their room. That is forced: they may be what those files are copied back from, so to free them could lose data, and a wait could last for days.
 Three forms were not tried. `df` and `fallocate` go by the smaller figure until the sweep is through. A node that has found no remnants itself waits only as it does after any node's return.
 And if a shard's files are unreadable so briefly that the map never says so, the sweep still asks again only after six hours.
+
+**Review.** The wait at first lasted the whole 30 s, also when the remnants had long been swept. On a full cluster, a save on the one node that had restarted then took 28 s to get its `ENOSPC`, where 2 s had done.
+That took only a disk that was larger than the rest, or that had been off while the cluster filled up. Now the wait ends with that node's sweep, and those saves take 2.6 s. Test: `but_no_save_waits_on_for_remnants_that_have_been_swept`.
+- In eight seeds, five simulated nodes were filled straight after a power cut. All took 108% of what `df` had offered before, with either form of the wait. With none, four took under 91%.
+- The cost (measured there): if one node restarts and fills the cluster within seconds, its slowest save takes 5 to 8 s. With no wait it took 2 s, and 6% less was saved. A node whose shards have unreadable files still waits the whole 30 s.
+- Both tests of the fix fail without it. Only read: to ask again gives up no last copy, since the shard answers by the same rules as in a full sweep, and what it calls dead becomes a remnant that can be taken back.

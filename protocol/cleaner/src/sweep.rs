@@ -30,6 +30,7 @@ const RETURN_NEWS_TIME: Duration = Duration::from_secs(2);
 const FULL_SWEEP_INTERVAL: Duration = Duration::from_secs(6 * 3600);
 /// Two rounds take less, of which the first may come before the shards have been verified.
 const FIRST_SWEEP_TIME_MAX: Duration = Duration::from_secs(30);
+const REMNANTS_POLL: Duration = Duration::from_millis(250);
 const UNVETTED_MAX: usize = 65_536;
 const SEGMENTS_PER_CALL_MAX: usize = 1024;
 const CALLS_AT_ONCE: usize = 8;
@@ -75,12 +76,16 @@ impl Cleaner {
     }
 
     /// After a restart the remnants count as used. They cannot just give way to saves then, because the disk may be a
-    /// backup and they the last copy of a file. Other disks may be swept later than this one, so the time is fixed.
+    /// backup and they the last copy of a file. The wait ends with their sweep, since the cluster may really be full.
     async fn have_saves_wait_for_remnants(&self) {
-        if !self.0.store.unswept_remnants().is_empty() {
+        let (host, are_left) = (self.0.view.host(), || !self.0.store.unswept_remnants().is_empty());
+        if are_left() {
             self.0.log.expect_remnants_freed(true);
             self.0.view.wait_for_lease().await;
-            self.0.view.host().sleep(FIRST_SWEEP_TIME_MAX).await;
+            let began = host.now();
+            while are_left() && host.now() - began < FIRST_SWEEP_TIME_MAX {
+                host.sleep(REMNANTS_POLL).await;
+            }
             self.0.log.expect_remnants_freed(false);
         }
     }
