@@ -263,3 +263,12 @@ Only read: a remnant keeps its cell and range until its erasure is durable, and 
 Two tests in `old_disks.rs` are expected to fail. In `so_does_a_snapshot_of_the_last_half_second_however_long_they_are_away`, a saved name is gone after the other two replicas that had it were away for a minute.
 In `nor_does_it_give_an_old_answer_if_it_still_has_the_option_new`, a lone founder says that a saved file is absent.
 No test was tried for a machine that is rolled back with its memory, since the simulator can copy only disks.
+
+## Review of the note that nothing more can be copied back
+- **The note outlived the loss.** Three machines were given up and came back. Later the same segment was unreadable again, with one of its machines only off, and the same manager called that final. So `accept-loss` would have said to delete the file.
+  Now the note goes when the segment is found readable. Test: `a_file_that_was_lost_and_came_back_is_not_called_lost_again_while_a_machine_that_has_it_is_off`.
+- A loss was final at once after new images on 8, 14 and 20 nodes, after `--gone`, and after rot, also with a power cut. 360 new seeds with `--disaster` passed with an operator who waited for that, which the simulator's own does not.
+- Machines that had been given up were started again, with the only origins of a lost file. In the six seeds that had such a file, no round was final until it had been copied back.
+- If unsalvaged segments are left out of `is_final`, both tests that demand the wait fail. `but_files_that_no_machine_has_are_named_at_once` guards the other side, and passes either way.
+- On real nodes, `council_gone.py`, `lost_shards.py`, `drained_replicas.py`, both cases with twelve machines, and `operations/loss.rs` each passed once.
+- The two cures of the review before were read, and no fault was found.

@@ -94,6 +94,10 @@ impl Cleaner {
             .applied(|state| segments.iter().filter_map(|&it| Some((it, state.loss(it.id)?))).collect())
             .await;
         let findings = self.examine(segments, &known, doubt).await;
+        // If one that has come back is lost again, other nodes may have it by then.
+        for (segment, _) in findings.iter().filter(|&(_, &finding)| finding == Finding::Readable) {
+            manager.salvaged().borrow_mut().remove(&segment.id);
+        }
         let map = self.0.view.map();
         let is_news = |state: State<'_>, (segment, &finding): (&Segment, &Finding)| {
             record_after(state, &map, segment.id, finding) != state.loss(segment.id)

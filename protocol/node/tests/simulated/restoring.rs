@@ -575,7 +575,7 @@ fn nor_while_machines_are_off_that_it_may_be_copied_back_from() {
     (0..40).for_each(|number| studio.assert_holds(0, &format!("frame {number}"), 30 * KIB));
 }
 
-fn is_loss_final(studio: &Studio) -> bool {
+pub fn is_loss_final(studio: &Studio) -> bool {
     let operator = studio.node(0).operator().clone();
     on_first(studio, async move |_| operator.accept_losses().await).is_final()
 }
