@@ -991,9 +991,9 @@ Verdict: sound. Each needs the option or its code. The drills and the differenti
 - L23: `nor_beside_a_live_program_on_a_save_in_place_that_repeats_every_byte_under_them` is unchanged, and has lost its mark as an expected failure.
   **Verdict:** stricter, by reading. The steps and the assertion are unchanged, and it must now pass.
 - B3: `remnants_keep_no_room_from_saves_straight_after_a_restart` is unchanged, and has lost its mark as an expected failure.
-  **Verdict:** awaited.
+  **Verdict:** stricter. The steps are unchanged, it must now pass, and it fails if saves do not wait.
 - H18: `nor_do_two_disks_of_five_while_a_quarantined_voter_is_replaced` is unchanged, and has lost its mark as an expected failure.
-  **Verdict:** awaited.
+  **Verdict:** stricter. The steps are unchanged, it must now pass, and it fails if the voter leaves at once.
 - L30: `a_mapping_that_goes_on_losing_stores_fails_all_unlocks_of_its_opener_but_at_most_one_of_a_strangers` is now expected to fail, because its fix has been undone. Its steps and expected values are unchanged.
   **Verdict:** the undoing is exact, by reading. The mark at first excused any of the six unlocks. With the assertion split as the reviewer asked, only a stranger's later ones may fail, which is as strict as it can be.
 - W17: `guard_is_killed_during_a_write` no longer allows the program to be killed. `guard_falls_silent_during_a_write` has lost its mark as an expected failure. It watched for 30 s whether the program died,

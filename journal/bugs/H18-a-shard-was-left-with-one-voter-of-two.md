@@ -48,3 +48,7 @@ Each of these takes more disks that are gone for good than the group is meant to
 ## Review
 500 new seeds passed, among them 100 each with `--sick` and `--retire --sick`. A run with `--disaster` gave no result.
 `a_stand_in_that_is_lost_just_as_it_begins_to_vote_costs_no_majority` is new, and shows on whole nodes that a replaced disk counts as gone.
+
+Another reviewer tried the change among five, and found no fault. Both of its tests fail without it. New seeds passed: 150 with `--retire --sick`, 250 on nine nodes, 360 with `--disaster`, and 150 in each random test of `chaos.rs`.
+With one voter away, the leader, a follower or the successor was restarted, switched off or emptied, at each of 30 moments of the replacement. The shard always had a leader again within about a second.
+If one voter restarted while yet another was off, that took 13 s at 8 of those moments, and at 4 without the change. The models have no changes of members, so they were not run.
