@@ -20,7 +20,7 @@ and it is still open, that is so for every lock that the machine held then. The 
 Its opener had ended, so any holder might have inherited that mapping. A program that had nothing to do with it got `EIO` from 123 unlocks in a row, until the run ended. With the cure below, it got none.
 
 **That cure has been undone.** It let a loss be silent again: an orphan that had only inherited the mapping, and took its lock after the first loss, was never told.
-Five of six unlocks succeeded with their store unsaved (`outside/orphans_store_on_a_full_cluster.py`). A false error is the lesser harm. The next section has the present cure.
+Five of six unlocks succeeded with their store unsaved (`outside/orphans_store_on_a_full_cluster.py`). A false error is the lesser harm. The next section has a second cure, which has been undone too.
 What follows describes the cure that was undone.
 
 With it, only a handle's first loss counts for all who *may* have mapped the file. Later ones count for its openers, their ancestors and descendants, and those who are seen to have it open or to have filled its pages.
@@ -29,26 +29,24 @@ An opener's ancestors are still told each time, since their locks cover its chan
 
 A daemon that lost its lock, or whose stores were overtaken in a pause, failed no stranger's later unlocks. By reading, the fix keeps two numbers for each open file and lock, and nothing that grows.
 
-## Looking for the mapping's users
-**Fix** (`client/session/strangers.rs`, `fuse/file_users.rs`). While a file whose opener has ended keeps losing stores, each new holder waits for a search of all processes for those that have it mapped or open.
-If none of them acts for that holder, the file's losses do not fail its unlocks. A look at the holder alone, as it unlocks, would not do: it may have unmapped the file by then, or its child may have stored.
-The holder is not spared if the search fails, if the file has been opened for writing since, or if the holder has come to use it. A process that cannot be looked at counts as a user.
-An owner that keeps a part of its lock is searched for again during an unlock that fails, since that error covers all its stores so far.
+## Looking for the mapping's users, which has been undone
+**The attempt** (`fe80b34`). While a file whose opener had ended kept losing stores, each new holder waited up to 2 s for a search of all processes for those that had it mapped or open.
+If none of them acted for that holder, the file's losses did not fail its unlocks. A look at the holder alone, as it unlocks, would not do: it may have unmapped the file by then, or its child may have stored.
+In `outside/strangers_unlock_on_a_full_cluster.py`, eight of a stranger's eight unlocks failed without it, and only the first with it.
 
-**Tests.** `outside/strangers_unlock_on_a_full_cluster.py`: eight of a stranger's eight unlocks failed without it, and only the first with it. Three kinds of heir are still told, as are those of `orphans_store_on_a_full_cluster.py`.
-The undone cure's test passes again, and three beside it in `holders.rs` are new.
-
-**Cost** (reasoned). For a minute after each such loss, every first lock of a file on that machine waits for the search, for up to 2 s for each such mapping. No format changes.
+**What broke it.** A descriptor can be sent after the search. In `outside/descriptor_sent_under_a_lock.py`, a holder's child is sent the daemon's descriptor during the lock, and stores to a page that the daemon has filled.
+The unlock succeeded and the byte was lost, whether that child had exited or still had the descriptor. Without the search, both unlocks fail.
+A second search at the unlock would miss the child that has exited. A false error is the lesser harm, so a reviewer has undone the search, and its tests are expected to fail again.
 
 ## The last heir was not told
 An orphan that was the last to have the mapping stored to it on a full cluster, unmapped it and unlocked. The unlock succeeded, and the byte was lost. The handle had been released with the mapping, and only that showed who might have inherited it.
 
-**Fix.** If a handle has lost stores after its opener's process had ended, its release notes the loss on every lock that was held then, and has not been spared by a search.
-Test: the fourth heir of `outside/strangers_unlock_on_a_full_cluster.py`. **Cost** (reasoned). The one false error of a stranger now also comes if the mapping has gone by the time of its unlock.
+**Fix.** If a handle has lost stores after its opener's process had ended, its release notes the loss on every lock that was held then.
+Test: the fourth heir of `outside/strangers_unlock_on_a_full_cluster.py`. **Cost** (reasoned). A stranger's false error now also comes if the mapping has gone by the time of its unlock.
 
 ## What is left
 A program that takes no lock, and neither syncs nor closes, cannot be told, since Linux discards what the `close` of an `exit` returns. The file's next `fsync` or `rename` fails instead.
 Writes that were dropped for want of room before an unlock are reported by their own descriptor alone, so that a database can still unlock as it recovers.
-- *Not tried.* A lock that was taken before the first loss gets one false error (`a_stranger_is_not_even_told_of_the_first_loss`). Only a search at every lock could spare it, since a holder may unmap the file before anything is lost.
-- *Forced.* A node that cannot see all processes spares nobody.
-- *Not tried.* By reading, a spared holder is not told if it is sent the file's descriptor while it holds the lock, stores to a page that another has filled, and closes the descriptor before it unlocks. That was already so if the opener lives.
+- *Tried twice, and failed.* A stranger's unlocks fail while an orphan's mapping goes on losing stores (`outside/strangers_unlock_on_a_full_cluster.py spared`). Each cure made some true loss silent.
+- *Not tried.* If the opener lives, a holder that has been sent its descriptor is told only if it still has that descriptor as it unlocks, or has had a page filled. What its children have is not looked at.
+  All four unlocks of `outside/descriptor_sent_under_a_lock.py opener_lives` succeed with their byte lost, with or without the search. Failing every holder's unlock would cure it, and would bring the false error to all such mappings.

@@ -18,7 +18,6 @@ use larkfs_runtime::Baton;
 use crate::caller::{belongs_to, is_process_dying_of_signal, process_of};
 use crate::calls::Server;
 use crate::descriptors::{descriptor_being_locked, handles_in, has_only_others};
-use crate::file_users::FileUsers;
 use crate::glance::Glances;
 use crate::hidden_heirs::{Ticks, may_be_hidden_heir};
 use crate::holders::{Avoiding, MountName, birth, is_locking_for_process, lineage};
@@ -40,8 +39,6 @@ struct Ends {
     ways_to_look: [(Avoiding, Glances); 2],
     /// At the ages of hidden processes. A node with all privileges has no need of them.
     looks_at_ages: Option<Glances>,
-    /// Only for a node that can see all of its callers.
-    file_users: Option<Rc<FileUsers>>,
 }
 
 impl Bridge {
@@ -55,7 +52,6 @@ impl Bridge {
             lock_notes: OnceCell::new(),
             ways_to_look: [(Avoiding::Exec, Glances::default()), (Avoiding::Epoll, Glances::patient())],
             looks_at_ages: (!has_all_privileges()).then(Glances::default),
-            file_users: (has_all_privileges() && !serves_unseen_callers).then(|| Rc::new(FileUsers::new())),
         }))
     }
 
@@ -202,12 +198,6 @@ impl Kernel for Ends {
         let readers = self.server.get().map(|server| server.pages.readers(ino)).unwrap_or_default();
         readers.into_iter().any(|thread| belongs_to(thread, process))
             || self.handles_in(&[process], &[ino].into()).is_none_or(|it| !it.is_empty())
-    }
-
-    fn users_of(&self, ino: Ino) -> LocalBoxFuture<'static, Option<Vec<u32>>> {
-        let (host, search) = (self.host.clone(), self.file_users.clone());
-        let device = self.server.get().and_then(|server| server.device_number);
-        async move { search?.find(&host, (device?, ino)).await }.boxed_local()
     }
 
     fn strangers_to_lock(

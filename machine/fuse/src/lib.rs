@@ -16,7 +16,6 @@ mod credentials;
 mod delivery;
 mod descriptors;
 mod errno;
-mod file_users;
 mod glance;
 mod guard;
 mod hidden_heirs;

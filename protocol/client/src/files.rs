@@ -14,7 +14,7 @@ use std::cell::{Cell, RefCell};
 use std::collections::{BTreeMap, BTreeSet};
 use std::rc::{Rc, Weak};
 
-use larkfs_base::{Ino, Instant, LeaseId, ShardId, Timestamp};
+use larkfs_base::{Ino, LeaseId, ShardId, Timestamp};
 use larkfs_cache::ReadAhead;
 use larkfs_host::{Budget, Permit, Signal};
 use larkfs_log::Seniority;
@@ -22,7 +22,7 @@ use larkfs_meta::{LockOwner, Token};
 
 use self::buffer::Buffer;
 use self::held_locks::HeldLocks;
-pub(crate) use self::held_locks::{Clearance, Holder, Holding, User};
+pub(crate) use self::held_locks::{Holder, Holding, User};
 use self::log_frames::LogFrames;
 use self::lost_writes::{LossNumber, LostWrites, Untold};
 use self::sources::Sources;
@@ -123,9 +123,6 @@ pub(crate) struct File {
     pub lock_losses: Cell<u64>,
     /// When stores to its mappings were last dropped. Moments are numbered like handles.
     pub stores_dropped_at: Cell<u64>,
-    pub stores_dropped_time: Cell<Option<Instant>>,
-    /// The number of its latest handle for writing, which may have been released.
-    pub opened_for_writing_at: Cell<u64>,
 }
 
 impl File {
@@ -293,8 +290,6 @@ impl OpenFiles {
             releases: Cell::new(0),
             lock_losses: Cell::new(0),
             stores_dropped_at: Cell::new(0),
-            stores_dropped_time: Cell::new(None),
-            opened_for_writing_at: Cell::new(0),
         };
         let file = self.table.borrow_mut().by_ino.entry(ino).or_insert_with(|| Rc::new(new())).clone();
         file.opens.update(|opens| opens + 1);
@@ -310,7 +305,6 @@ impl OpenFiles {
     pub fn add_handle(&self, open: Open, reading: Reading, writable: bool, opener: Option<u32>) -> Handle {
         let handle = self.new_handle();
         open.file.handles.borrow_mut().insert(handle);
-        open.file.opened_for_writing_at.update(|last| if writable { handle.0 } else { last });
         let opened = OpenFile {
             writes_before: open.file.writes.get(),
             open,

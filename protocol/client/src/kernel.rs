@@ -143,11 +143,6 @@ pub trait Kernel {
         false
     }
 
-    /// The processes that may have the file mapped or open. `None` if some cannot be seen. This may never end.
-    fn users_of(&self, _ino: Ino) -> LocalBoxFuture<'static, Option<Vec<u32>>> {
-        future::ready(None).boxed_local()
-    }
-
     /// Ends once the client has been told of each handle whose last descriptor was closed before this call.
     fn catch_up(&self) -> LocalBoxFuture<'static, ()> {
         future::ready(()).boxed_local()

@@ -34,7 +34,6 @@ mod recall;
 mod reclaim;
 mod sight;
 mod size_notices;
-mod strangers;
 mod sweep;
 mod token_map;
 mod tokens;

@@ -1,14 +1,15 @@
 #!/usr/bin/env python3
 """An orphan goes on storing to a mapping that it has inherited, while the cluster is full. Others lock another file and unlock it.
 
-A stranger's unlocks must succeed, but for the first. Those of four heirs of the mapping must fail unless their byte is saved:
+The unlocks of four heirs of the mapping must fail unless their byte is saved:
 one unmaps the file before it unlocks, one has a child store for it, one has inherited only a descriptor, and one unmaps it when nobody else has it.
-Exits 1 if any of that is not so.
+With the word `spared`, a stranger's unlocks must succeed too, but for the first. Exits 1 if any of that is not so.
 """
 from kernel_cases import *
 
 HEIRS = ("unmaps", "has a child", "has a descriptor", "is the last")
 TURN, DONE, ERRORS = 0, 1, 8
+MUST_BE_SPARED = "spared" in sys.argv and not sys.argv.remove("spared")
 
 
 def forget(descriptor):
@@ -74,7 +75,7 @@ def strangers(cluster, a, b, c):
         cluster.wait(lambda: shared[DONE] == turn, 15)
         heirs.append((shared[DONE] == turn, shared[ERRORS + turn], contents(c, turn, 1)))
     is_silent = (True, 0, b"0") in heirs or not all(returned for returned, _, _ in heirs)
-    return is_silent or any(errors[1:]), f"the stranger's errors: {errors}; whether each heir's unlock returned, its error, and its byte: {heirs}"
+    return is_silent or MUST_BE_SPARED and any(errors[1:]), f"the stranger's errors: {errors}; whether each heir's unlock returned, its error, and its byte: {heirs}"
 
 
 roomy = common.Cluster

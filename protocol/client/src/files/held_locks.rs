@@ -43,21 +43,12 @@ pub(crate) struct Holding {
     pub has_dropped_writes: bool,
     /// When the owner first locked, or last unlocked a part. Moments are numbered like handles.
     pub told_until: u64,
-    /// The files that go on losing stores, none of which can be its holder's (`session/strangers.rs`).
-    pub clearances: BTreeMap<Ino, Clearance>,
     /// See [`Claim::bystanders`]. Each is kept for as long as its own handle.
     pub bystanders: BTreeMap<Handle, u32>,
     /// The handles of those bystanders that may have no descriptor of them any more.
     pub passed_on: BTreeSet<Handle>,
     /// Whether the opener has closed a descriptor of `handle`, and has not been seen with another since.
     pub may_have_left_opener: bool,
-}
-
-/// The processes that had a file mapped or open at some moment. None of them acted for the holder.
-#[derive(Clone)]
-pub(crate) struct Clearance {
-    pub moment: u64,
-    pub users: Vec<u32>,
 }
 
 /// What is known of the programs that hold an owner's locks (`session/holders.rs`).
@@ -88,7 +79,6 @@ impl Holding {
             is_lost: false,
             has_dropped_writes: false,
             told_until: 0,
-            clearances: BTreeMap::new(),
             bystanders,
             passed_on: BTreeSet::new(),
             may_have_left_opener: false,
@@ -190,9 +180,6 @@ impl HeldLocks {
             holding.locks = earlier.locks;
             (holding.has_dropped_writes, holding.told_until) =
                 (earlier.has_dropped_writes, earlier.told_until);
-            if holding.holder.locker == earlier.holder.locker {
-                holding.clearances = earlier.clearances;
-            }
             holding.passed_on.retain(|it| !earlier.bystanders.contains_key(it));
             holding.passed_on.extend(earlier.passed_on);
             holding.bystanders.extend(earlier.bystanders);

@@ -29,7 +29,6 @@ impl Session {
 
     pub fn note_dropped_stores(&self, file: &File) {
         file.stores_dropped_at.set(self.0.files.new_handle().0);
-        file.stores_dropped_time.set(Some(self.host().now()));
         let handles = self.0.files.handles_of(file);
         for opened in handles.iter().filter(|it| it.writable && !it.has_lost_orphans_stores.get()) {
             let has_ended = opened.process.get().is_some_and(|it| self.0.kernel.process_of(it).is_none());
@@ -67,14 +66,12 @@ impl Session {
         let since = std::mem::replace(&mut holding.told_until, self.0.files.new_handle().0);
         let (is_noted, is_lost, holder) =
             (std::mem::take(&mut holding.has_dropped_writes), holding.is_lost, holding.holder);
-        let clearances = holding.clearances.clone();
         drop(locks);
         // A holder may also have inherited a mapping, or been sent its descriptor.
         let has_lost_stores = |other: &File| {
             other.stores_dropped_at.get() > since
                 && other.ino != file.ino
                 && self.may_have_mapped(other.ino, &[holder])
-                && !clearances.get(&other.ino).is_some_and(|it| self.is_still_clear(holder, other, it))
         };
         is_noted || !is_lost && self.0.files.all().iter().any(|other| has_lost_stores(other))
     }
@@ -85,10 +82,8 @@ impl Session {
         let Some(mapped) = opened.as_ref().map(|it| it.file()) else { return };
         for locked in self.0.files.all().into_iter().filter(|it| it.ino != mapped.ino) {
             for holding in locked.locks.borrow_mut().all_mut() {
-                let clearance = holding.clearances.get(&mapped.ino);
-                let is_clear = clearance.is_some_and(|it| mapped.opened_for_writing_at.get() < it.moment);
                 holding.has_dropped_writes |=
-                    !holding.is_lost && !is_clear && mapped.stores_dropped_at.get() > holding.told_until;
+                    !holding.is_lost && mapped.stores_dropped_at.get() > holding.told_until;
             }
         }
     }

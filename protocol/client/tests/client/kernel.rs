@@ -6,7 +6,6 @@ use std::rc::Rc;
 use std::time::Duration;
 
 use futures::FutureExt;
-use futures::future::LocalBoxFuture;
 use larkfs_base::{Bytes, Ino};
 use larkfs_client::{Forgetting, Kernel};
 use larkfs_host::Host;
@@ -29,8 +28,6 @@ pub struct KeepingKernel {
     pub killed: RefCell<BTreeSet<u32>>,
     /// The threads that have ended, and so can no longer be looked at.
     pub ended: RefCell<BTreeSet<u32>>,
-    /// The processes that have inherited the mappings of those, if they can be seen.
-    pub heirs: RefCell<Option<Vec<u32>>>,
 }
 
 impl KeepingKernel {
@@ -42,7 +39,6 @@ impl KeepingKernel {
             resize_time: Cell::default(),
             killed: RefCell::default(),
             ended: RefCell::default(),
-            heirs: RefCell::new(Some(Vec::new())),
         }
     }
 
@@ -58,10 +54,6 @@ impl KeepingKernel {
 impl Kernel for KeepingKernel {
     fn lineage(&self, thread: u32) -> Option<Vec<u32>> {
         (!self.ended.borrow().contains(&thread)).then(|| vec![thread])
-    }
-
-    fn users_of(&self, _: Ino) -> LocalBoxFuture<'static, Option<Vec<u32>>> {
-        std::future::ready(self.heirs.borrow().clone()).boxed_local()
     }
 
     fn unfinished_resize(&self, _: Ino) -> Option<Forgetting> {
