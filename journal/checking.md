@@ -1007,8 +1007,11 @@ Verdict: sound. Each needs the option or its code. The drills and the differenti
   **Verdict:** awaited.
 - L28: `a_second_run_in_place_is_not_blamed_if_the_first_node_returns_before_it_has_saved` has lost its mark. Its steps are now a function that two new tests share, and it also demands that a `rename` before the second run's save is refused.
 - L23: `a_killed_programs_stores_do_not_land_on_a_small_file_that_has_been_saved_again` is unchanged, and has lost its mark as an expected failure.
-  **Verdict:** awaited.
+  **Verdict:** stricter. Its steps are unchanged, it must now pass, and it fails with the fix taken out.
 - L30: `a_mapping_that_goes_on_losing_stores_fails_all_unlocks_of_its_opener_but_at_most_one_of_a_strangers` is unchanged, and has lost its mark as an expected failure. The tests' kernel now answers a search for a file's users, by default with none.
+  **Verdict:** it was stricter, but that fix has been undone for a silent loss, so the mark is back and the search has gone.
+- L30: with that undoing, `outside/strangers_unlock_on_a_full_cluster.py` judges its stranger only if it is given the word `spared`, and is then expected to fail. Without it, its four heirs are judged as before.
+  Of the search's four tests in `holders.rs`, the two that demand an error each time are now one. The two that demanded a stranger's success needed the tests' kernel to answer the search, and have gone with it.
   **Verdict:** awaited.
 - L27 and W18: `outside/unseen_lengthening.py` and `outside/unseen_write_after_a_truncation.py` are unchanged, and are now marked as fixed.
   **Verdict:** awaited.

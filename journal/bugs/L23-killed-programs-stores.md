@@ -66,3 +66,11 @@ Waiting brings no more knowledge, and refusing is what dropping them does. So it
 - *Not tried.* A version in each extent would settle those two, but changes the format of every file's map. A hole that is punched again leaves no trace.
   A page that another machine's stores have rewritten whole passes for a save of all its bytes (`nor_does_a_live_program_lose_its_stores_to_a_save_of_the_rest_of_their_page`).
 - *Not tried.* The comparison is given up for a file that has been filled from over 4,096 segments while it was open. It can miss a save whose segment has been read from during an earlier return of the node.
+
+## Review of the failing `close`, the count of other changes and the small file
+All three stay, and the test of each fails without it. On real nodes, a live program stored to a file of 64 bytes, its node was paused, and another writer there was killed.
+- Its store was kept if another machine did nothing, lengthened the file, changed its mode or times, or wrote or stored to another byte. So it was after such a store to files of 8 and 32 KiB.
+- It was dropped after an `ftruncate` to the same size or less, and after a `posix_fallocate` of the bytes that were there. That is the cost named above, and `close` and `msync` both reported it. After that the mapping and `close` worked again.
+- If the other writer exited or unmapped the file, and was not killed, even an `ftruncate` cost no store.
+- A reader's `close`, a later opener's `close` and a stranger's unlock succeeded. The unlock of another file failed for a program that had had the mapped file open for reading, which is a false error of [L30](L30-an-unlock-hid-dropped-changes.md).
+- SQLite in WAL mode kept every confirmed commit through such a pause and kill, with and without a writer on another machine. LMDB was not run.
