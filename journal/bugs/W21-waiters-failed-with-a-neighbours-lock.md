@@ -81,6 +81,17 @@ The copies are now in a table of descriptors that one thread has to itself, so n
 a group in braces and a shell with two descriptors gave none of them a false error. Where the locker had opened the file a second time, as in `flock 9 <lock`, the 12 that came after the lock could not make a directory, and could before the fix.
 That form is rare, and the error is on the safe side, so the fix stays. With a crash in place of the pause, none of the 84 was refused.
 
+## Review of the table of its own
+**A signal could be lost.** The node's handlers for `SIGTERM`, `SIGINT` and `SIGHUP` pass the signal on through a descriptor, and Linux may run them on any thread. The one with the copies has no such descriptor.
+A node that was stopped, sent `SIGHUP` and continued missed 4 of 150. The threads that fetch a waiting write ([S8](S8-waiting-writes-took-memory.md)) had the same fault, by reading.
+Both now block those signals before they leave the shared table (`fuse/own_table.rs`), and none of 150 was missed. `strangers_to_a_lost_lock.py told_to_stop_after_a_restart` failed before.
+
+**The node that cannot end.** That takes a restart while an `flock` is held beside a bystander, and an old guard that somebody keeps stopped or frozen, as with a debugger. No way was found in which larkfs or its package does that.
+It harmed no data: the killed node's mount failed at once, another machine saved the file after 1.8 s, and a new node could be started beside it. By reasoning, systemd would not start that one until the guard had gone on.
+
+Only read: nothing else on either thread logs, or uses a descriptor that it has not opened. `close_range` is older than Linux 6.6, and the package's service filters no calls and drops no capabilities.
+One program with 1,024 descriptors of a locked file can use up the copies, which the table below has.
+
 ## What is left
 | Form | |
 |---|---|

@@ -31,6 +31,7 @@ mod mount;
 mod moves;
 mod needs;
 mod old_handles;
+mod own_table;
 mod page_limit;
 mod pages;
 mod patience;

@@ -20,9 +20,11 @@ use rustix::process::{Pid, PidfdFlags, PidfdGetfdFlags, pidfd_getfd, pidfd_open}
 
 use crate::descriptors::{is_same, number_of};
 use crate::holders::{Avoiding, birth, device_behind, lineage, live_thread, open_among};
+use crate::own_table::leave_shared_descriptors;
 
 /// Further bystanders are taken to keep their own descriptors.
 const COPIES_MAX: usize = 1024;
+const STANDARD_DESCRIPTORS: u32 = 3;
 
 /// Every method may wait for an `exec`.
 pub(crate) struct OldHandles {
@@ -51,7 +53,7 @@ impl OldHandles {
     pub fn keep(claims: Vec<(Ino, Claim)>, devices: BTreeSet<String>) -> Option<OldHandles> {
         let (report, made) = mpsc::channel();
         let keep = move || {
-            if leave_shared_descriptors() {
+            if leave_shared_descriptors(STANDARD_DESCRIPTORS) {
                 let (lifeline, end) = mpsc::channel();
                 _ = report.send(OldHandles::copy(claims, devices, lifeline));
                 _ = end.recv();
@@ -130,11 +132,4 @@ impl OldHandles {
         let descriptors = copies.into_iter().map(|it| (thread, it.into_raw_fd() as u32));
         Some(descriptors.map(|descriptor| Kept { descriptor, lockers: Vec::new() }).collect())
     }
-}
-
-/// Gives the calling thread a table of its own, with only the three standard descriptors.
-#[expect(unsafe_code)]
-fn leave_shared_descriptors() -> bool {
-    // SAFETY: the other threads keep their table as it is, and this one uses no descriptor that it has not opened since.
-    unsafe { libc::syscall(libc::SYS_close_range, 3_u32, u32::MAX, libc::CLOSE_RANGE_UNSHARE) == 0 }
 }

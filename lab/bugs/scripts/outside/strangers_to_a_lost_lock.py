@@ -15,6 +15,7 @@ With `exchanged_with_the_opener`, it swaps descriptors with the lock's opener, w
 With `sent_beside_slow_looks`, it is sent the lock's descriptor while another program makes the node's looks slow. With `sent_with_slow_looks`, it does so itself.
 With `beside_a_stopped_reserve`, the node is restarted while its old mount answers nothing, and must serve the new one.
 With `killed_beside_a_stopped_reserve`, it is then killed, and must end.
+With `told_to_stop_after_a_restart`, the thread that has the copies of old descriptors is offered the node's `SIGTERM`, and the node must end.
 With `forgotten_by_a_new_run`, the node is started again with an empty `/run`.
 Exits 1 if that program is refused, or if the lock's heir is not.
 """
@@ -289,6 +290,23 @@ def killed_beside_a_stopped_reserve(cluster, a, b, c):
     return not has_ended, f"the killed node has ended: {has_ended}"
 
 
+def told_to_stop_after_a_restart(cluster, a, b, c):
+    """Any thread may get a process's signal. Linux tries first the one whose number `kill` was given."""
+    def is_keeper(thread):
+        with contextlib.suppress(OSError):
+            return (thread / "comm").read_text() == "old-handles\n"
+    save(a, b"o")
+    programs = [Program(lambda: os.open(a, os.O_RDONLY), list), Program(lambda: fcntl.flock(os.open(a, os.O_RDONLY), fcntl.LOCK_EX), list)]
+    crash(cluster)
+    node = cluster.processes[0]
+    keepers = lambda: [int(it.name) for it in Path(f"/proc/{node.pid}/task").iterdir() if is_keeper(it)]
+    assert cluster.wait(keepers)
+    os.kill(keepers()[0], signal.SIGTERM)
+    has_ended = cluster.wait(lambda: node.poll() is not None, 60)
+    [end(it) for it in programs], crash(cluster)
+    return not has_ended, f"the node has ended: {has_ended}"
+
+
 def exchanged_with_the_opener(cluster, a, b, c):
     def open_for_a_child():
         descriptor, (hear, tell) = os.open(a, os.O_RDONLY), os.pipe()
@@ -372,5 +390,5 @@ def forgotten_by_a_new_run(cluster, a, b, c):
 
 main([thread, process, epoll, many_descriptors, endless_descriptors, waiter, heir_of_a_waiter, sent, exchanged, shell, shell_beside_an_heir,
       sent_after_a_restart, handed_over_after_a_restart, sent_before_a_restart, handed_over_before_a_restart,
-      beside_a_stopped_reserve, killed_beside_a_stopped_reserve,
+      beside_a_stopped_reserve, killed_beside_a_stopped_reserve, told_to_stop_after_a_restart,
       exchanged_with_the_opener, sent_beside_slow_looks, sent_with_slow_looks, forgotten_by_a_new_run])

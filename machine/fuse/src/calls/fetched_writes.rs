@@ -15,6 +15,7 @@ use super::caller_memory::{parts_of, read_memory_within};
 use super::waiting_bytes::Share;
 use crate::caller;
 use crate::errno::Result;
+use crate::own_table::leave_shared_descriptors;
 use crate::system_call::{Buffer, WriteCall};
 use crate::wire::WRITE_BYTES_MAX;
 use crate::wire::abi::{InHeader, WriteIn};
@@ -49,11 +50,9 @@ fn sum(bytes: &[u8]) -> u64 {
 
 /// The bytes may lie in a mapping of this mount, and no signal ends the wait for such a page. A thread that waited with
 /// the node's descriptors would keep the mount alive after the node had been killed, and so would wait for ever.
-#[expect(unsafe_code)]
 fn without_descriptors<T: Send>(work: impl FnOnce() -> Option<T> + Send) -> Option<T> {
     let work = || {
-        // SAFETY: the flag gives this thread an empty table of its own, and `work` uses no descriptor of the old one.
-        unsafe { libc::syscall(libc::SYS_close_range, 0u32, u32::MAX, libc::CLOSE_RANGE_UNSHARE) };
+        leave_shared_descriptors(0);
         work()
     };
     thread::scope(|scope| thread::Builder::new().spawn_scoped(scope, work).ok()?.join().ok()?)
