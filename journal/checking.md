@@ -1004,8 +1004,9 @@ Verdict: sound. Each needs the option or its code. The drills and the differenti
   **Verdict:** stricter. `ENOMEM` still fails it, and so do a short count, a wrong byte and a node that keeps the bytes. The larger disks play no part in the share.
   The reviewer has added `old_kernel` as a further case, which changes nothing in the other two.
 - L28: `so_it_does_on_a_node_that_is_writing_the_file_already` and `and_beside_many_other_writers` are unchanged, and have lost their marks as expected failures.
-  **Verdict:** awaited.
+  **Verdict:** sound. Their steps and demands are the same, and both fail with the fix taken out.
 - L28: `a_second_run_in_place_is_not_blamed_if_the_first_node_returns_before_it_has_saved` has lost its mark. Its steps are now a function that two new tests share, and it also demands that a `rename` before the second run's save is refused.
+  **Verdict:** sound, and stricter. It has the same seed, order of steps and total waits, and it fails with its fix alone taken out.
 - L23: `a_killed_programs_stores_do_not_land_on_a_small_file_that_has_been_saved_again` is unchanged, and has lost its mark as an expected failure.
   **Verdict:** stricter. Its steps are unchanged, it must now pass, and it fails with the fix taken out.
 - L30: `a_mapping_that_goes_on_losing_stores_fails_all_unlocks_of_its_opener_but_at_most_one_of_a_strangers` is unchanged, and has lost its mark as an expected failure. The tests' kernel now answers a search for a file's users, by default with none.

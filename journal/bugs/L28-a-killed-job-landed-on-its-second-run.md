@@ -86,7 +86,25 @@ Such an `open` also lets the next save take a mark away, as it does on any other
 
 **Cost** (reasoned). Such stores are dropped and recorded once their program has gone, even if nobody saves over them. A live program's stores in those pages go with them if any is overtaken, as after a lapse. No format changes.
 
+## Review of the last three fixes
+All three stay. Their tests fail without them. The scenarios for writes, locks and mappings pass, and so do the scripts of L5, L9, L23 and L28.
+
+**How long an `open` waits.** In the simulator, a writer with and without a killed program met each of 16 faults, alone and beside five other writers, while another node opened or emptied the file.
+That took 1.9 s if the writer had lost power, was paused or was cut off. It took under 1 s if the writer was cut off from the manager alone or the manager died, and no time for a hung disk or a full cluster.
+With blocked connections it took 3.4 s, where a truncation had taken 7.9 s. No case came to the limit of 10 s for silence.
+Two faults passed 5 s, both with a killed program's MiB to save. A link of 1 Mbit/s took 5.3 s, as before. One that lost 60% of its packets held an `open` and its save for up to 11 s, and up to 12.4 s before.
+Beside over four writers those waits are new.
+
+**No deadlock was found.** Seven simulated nodes, each with a killed writer, made 300 opens each in 10 ms. Three real nodes, each with a killed program's writes or stores, opened or emptied one file at once, with and without locks.
+All took 0.1 s at most, except `ftruncate` with dirty pages on all three, which took 4.3 s. No killed program's bytes landed on a later save.
+
+**One new loss.** If the kernel is slow to hand pages over, a live mapper's stores count as late too, and all of them go if another node saves over one. Without the last fix they were saved.
+The program is told, whereas the old bug undid a finished save in silence and needed neither a live mapper nor its overlap. On real nodes, a live mapper of 96 MiB beside a dying program lost nothing to opens, appends or writes elsewhere in the file.
+
+By reading, a mark that keeps the note of an `open` goes no sooner than it would have if its node had stayed away, so no further loss is silent.
+
 ## What is left
+- *Not tried.* The live mapper's loss above, which `a_live_programs_stores_that_are_as_slow_outlast_a_save_of_another_page` shows. As in [L23](L23-killed-programs-stores.md), Linux does not say which program has stored.
 - *Tried, and failed.* A second run through a descriptor that was opened before the kill makes no call that the manager hears of until it saves, if its node is listed already. Beside over four other writers its listing asks nobody,
   since every appender of a shared log is listed anew after each save. `a_killed_child_lands_on_no_save_through_a_descriptor_that_was_being_written_already` shows the first.
   Having the manager ask before each commit cured that test. But two killed writers of one file then waited for each other for 5 s, and both lost their writes with no fault (`killed_writers_of_one_file_do_not_wait_for_each_other`). So it was taken out.

@@ -419,3 +419,33 @@ fn stores_that_the_kernel_is_slow_to_hand_over_land_only_if_nobody_has_saved_fir
         assert_eq!(found, if is_saved_again { "again" } else { "STALE" }, "the first run has landed on it");
     }
 }
+
+/// The kernel does not say who has stored, and the killed job has the file open for writing too.
+#[larkfs_bugs::open(L28, "the live program has lost a page that nobody saved over")]
+#[test]
+fn a_live_programs_stores_that_are_as_slow_outlast_a_save_of_another_page() {
+    let page = |start: &[u8]| Bytes::from([start, &[0; 4091]].concat());
+    let pages = move |start| Bytes::from(page(start).repeat(2));
+    let (world, ws) = cluster(25, 5);
+    let ino = ws[0].save(Ino::ROOT, "frame", pages(b"saved"));
+    let [_killed, live] =
+        [JOB, JOB + 1].map(|it| ws[4].run(async move |fs| fs.by(it).open(ino, Access::Write).await).unwrap());
+    ws[4].run(async move |fs| fs.fill_pages(live, 0, 8192).await).unwrap();
+    ws[4].kernel.killed.borrow_mut().insert(JOB);
+    let usual_time = ws[4].kernel.forgetting_time.replace(Duration::from_secs(8));
+    let fs = ws[1].node.client();
+    ws[1].computer.spawn(async move {
+        let again = fs.open(ino, Access::Write).await?;
+        fs.write(again, Place::At(4096), "again".into()).await.and(fs.flush(again, None).await)
+    });
+    world.run_for(Duration::from_secs(7));
+    ws[4].kernel.forgetting_time.set(usual_time);
+    ws[4]
+        .run(async move |fs| fs.write_stores(live, 0, Some(pages(b"saved")), pages(b"alive")).await)
+        .unwrap();
+    world.run_for(LEASE_ENDS * 4);
+    let closed = ws[4].run(async move |fs| fs.flush(live, None).await);
+    let is_kept = ws[2].read_all(ws[2].open(ino, Access::Read)).starts_with(b"alive");
+    assert!(is_kept || closed == Err(Error::WritesLost), "it has not been told");
+    assert!(is_kept, "the live program has lost a page that nobody saved over");
+}
