@@ -1013,7 +1013,8 @@ Verdict: sound. Each needs the option or its code. The drills and the differenti
   **Verdict:** it was stricter, but that fix has been undone for a silent loss, so the mark is back and the search has gone.
 - L30: with that undoing, `outside/strangers_unlock_on_a_full_cluster.py` judges its stranger only if it is given the word `spared`, and is then expected to fail. Without it, its four heirs are judged as before.
   Of the search's four tests in `holders.rs`, the two that demand an error each time are now one. The two that demanded a stranger's success needed the tests' kernel to answer the search, and have gone with it.
-  **Verdict:** awaited.
+  **Verdict:** sound, and forced by the undoing. What the heirs are held to is unchanged, and passes. The stranger's demand is kept word for word under `spared`, which fails as marked.
+  The two tests that have gone were narrower forms of that failure, a first unlock and an unlock of a range, and neither has a test of its own now.
 - L27 and W18: `outside/unseen_lengthening.py` and `outside/unseen_write_after_a_truncation.py` are unchanged, and are now marked as fixed.
   **Verdict:** awaited.
 - W21: `strangers_to_a_lost_lock.py sent_after_a_restart` was marked `open`, and is now `fixed`.
