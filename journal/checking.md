@@ -1016,6 +1016,8 @@ Verdict: sound. Each needs the option or its code. The drills and the differenti
   **Verdict:** sound, and forced by the undoing. What the heirs are held to is unchanged, and passes. The stranger's demand is kept word for word under `spared`, which fails as marked.
   The two tests that have gone were narrower forms of that failure, a first unlock and an unlock of a range, and neither has a test of its own now.
 - L27 and W18: `outside/unseen_lengthening.py` and `outside/unseen_write_after_a_truncation.py` are unchanged, and are now marked as fixed.
+  **Verdict:** stricter. Both fail without the fix, and must now pass.
+- L8: `writes/mixed_appends.py` has gained a third shape, and its other two take the same steps as before. `a_size_that_an_answer_has_replaced_counts_until_the_kernel_is_known_to_have_taken_that` no longer gives its file a writer.
   **Verdict:** awaited.
 - W21: `strangers_to_a_lost_lock.py sent_after_a_restart` was marked `open`, and is now `fixed`.
   **Verdict:** stricter. Its steps and its judgement are unchanged, and it must now pass. It and the new cases of that script for W21, W24 and L24 that are marked `fixed` passed 11 runs of 11 on busy cores.

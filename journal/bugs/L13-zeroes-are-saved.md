@@ -85,6 +85,9 @@ A search that has worked for 250 ms is given up, and each of those processes the
 **Cost.** Each `open` for reading of a file that is open for reading and writing, and each new thread that has a page of it filled, reads a file of `/proc` once or twice. In a development build on a busy host,
 200 calls of `msync` took 0.7 s against 0.4 s in a process with 15,000 descriptors, and no longer in one with few. Dropping 16 MiB of dirty pages took no longer, except for a direct reader that used to be missed. No format changes.
 
+**Review.** Another machine's save waited up to 0.95 s against 0.3 s for 8 MiB of dirty pages of a program with 31 processes and 500 descriptors in each. The search held up the node's other calls for 0.2 s against 0.02 s.
+With 10,000 descriptors in one process the figures were a little lower, and with 100 threads nothing changed. No call failed, and the fix was kept.
+
 ## Entries of a ring that misled
 **How it showed.** A read through io_uring lost its bytes if its entry had been used again for a read into other pages of the mapping, or for a read in parts of earlier bytes of the same file.
 
@@ -95,6 +98,8 @@ A search that has worked for 250 ms is given up, and each of those processes the
 **Test.** Both shapes of `kernel/ring_read_whose_entry_misleads.py` fail without this.
 
 **Cost** (reasoned). A program that reads into a mapping through io_uring has a read made again after a write-back of any of its mappings. Before Linux 6.13, a read in parts gives `EAGAIN` instead. No format changes.
+
+**Review.** Beside a thread that stored to one mapping and saved it with no break, reads into another mapping took 50 to 110 ms each, against 2 ms. Reads into ordinary memory were about as fast as before. None failed, and the fix was kept.
 
 ## What is left
 - *An asynchronous direct read of another file system, or a direct read of one with no disk.* Linux forces this. It drops pinned pages at every `mmap`, asks nobody, and shows the pin to nobody (see "Left open").

@@ -67,11 +67,20 @@ Two machines wrote 400 alternate records each past the end of one file: by `pwri
 **Cause.** The answer to a `stat` can change the size too, and the kernel may throw it away. The node took a size that such an answer had raised for replaced at once, and one that it had lowered at the next write.
 An append at the kernel's true end then passed for a write in place.
 
-**Fix.** Every size that an answer replaces now counts as a former end. If the file is open for writing without `O_APPEND`, it does so until a notice, a renewal or a truncation has made the kernel's size certain.
+**Fix.** Every size that an answer replaces now counts as a former end. It does so until a notice, a renewal or a truncation has made the kernel's size certain.
 
 **Tests.** `writes/mixed_appends.py` lost 18 of 1,310 records without this. `a_size_that_an_answer_has_replaced_counts_until_the_kernel_is_known_to_have_taken_that` covers the rule.
 
-**Cost** (reasoned). A renewal that finds such a file resized asks twice. A plain write with hidden flags is refused once if it is aimed at a former end that still counts. No format changes.
+**Cost** (reasoned). A renewal that finds an open file resized asks twice. A plain write with hidden flags is refused once if it is aimed at a former end that still counts. No format changes.
+
+**Review.** At first a former end was kept only while the file was open for writing without `O_APPEND`. A program that opened such a descriptor for each append still lost about one record in fifty, since the answer had come before its `open`.
+The rule now holds for every open file. The shape `opened_each_time` of `writes/mixed_appends.py` failed four times of four without that. Asking twice only for files with such a writer was tried too,
+but then a node that cannot see its programs gave `EINTR` at the old end of a file that had been shortened.
+
+Three machines then mixed `O_APPEND`, `pwritev2`, AIO and rings, beside `stat`, `utime`, readers, mappings and `fallocate`, and lost no record. Before both cures they lost one in ten.
+No false error came from `pwrite`, ring writes or `ftruncate` at an old end, from stripes that three machines wrote, or from `>`, `>>`, `cp`, `dd`, `truncate`, SQLite or fio with io_uring.
+On nodes with `--risk-wrong-answers` the same programs, other than the appenders, had one `EINTR`, in a race for the end of a file ([W18](W18-ring-appends-are-refused.md)). Appends were not raced with truncations.
+The functions of Linux that are cited below were read in copies of its source, and do as is said.
 
 ## What is left
 Both forms need an entry of the ring that has been used again while its write is under way. `generic_write_checks_count` in `fs/read_write.c` puts the size in the place of an append's offset, and `fuse_write_flags` in `fs/fuse/file.c`
@@ -79,7 +88,7 @@ sends the descriptor's flags alone. So the two readings give requests that are e
 [W18](W18-ring-appends-are-refused.md) says why the kernel's size cannot be made right beforehand.
 - **`RWF_NOAPPEND` appends** if its offset is no less than the smallest size that the kernel may have had (`writes/noappend_entry_reused.py`). Where the offset is such a size, that is forced:
   to refuse it would fail ordinary `O_APPEND` writers of a shared log whenever their ring is busy. Refusing all other offsets was tried, and failed. Of 3,958 ordinary appends with `O_APPEND` through busy rings on two machines, 354 got `EOPNOTSUPP`,
-  most likely because the node cannot know which answers to `stat` the kernel has kept. That was before the cure above, which keeps former ends only for files that are open without `O_APPEND`.
+  most likely because the node cannot know which answers to `stat` the kernel has kept. That was before the cure above, and has not been tried again with it.
 - **`RWF_APPEND` lands in a hole at the old end** if another machine makes that hole at the same moment. It overwrites nothing. To refuse it would fail machines that fill separate parts of one file through busy rings.
 
 A node that cannot see its callers knows neither flag, and loses nothing by that ([L27](L27-unseen-appends-overwrite.md)).

@@ -30,7 +30,7 @@ as after `pwritev2` ([W3](W3-the-guards-work-outlasts-the-lease.md)). No format 
 **An append that the ring does not show is still refused** (`writes/overtaken_ring_append.py entry_reused`). That is forced, by Linux's source:
 1. Two kernels can both place an append at the same end before either node hears of it, since `fuse_direct_write_iter` sends no request before `generic_write_checks`. So one of the two must go elsewhere, or fail.
 2. That request equals, in every bit, a plain write that was aimed at the end of the file ([L8](L8-append-flags.md)). Such a write must not go elsewhere, so waiting does not help, and the error is the safe side.
-3. The kernel cannot be made to place it again. A write that extends its file is waited for by its worker (`io->blocking` in `fuse_direct_IO`). `io_rw_should_reissue` repeats nothing that ends in a worker,
+3. The kernel cannot be made to place it again. A write is waited for by its worker: always without `O_DIRECT` (`fuse_direct_write_iter`), and with it if it extends its file (`io->blocking` in `fuse_direct_IO`). `io_rw_should_reissue` repeats nothing that ends in a worker,
    and `io_wq_submit_work` takes `EAGAIN` for final. Both make an exception only for polled rings, which a FUSE file cannot use. Nor can the guard trace a worker, as it does a thread whose call it repeats.
 
 Two cures that need no flags were thought through, and not built.
@@ -57,3 +57,5 @@ So appends through registered files are refused amid another machine's, as they 
 
 Records that are all alike, such as zeroes, do no harm by themselves. The same process must append to a file, and write at that file's end by offset, with both under way at once and the write's entry used again.
 That remains, and is a wrong answer where there was an error. The fix was kept, since such a program cannot know where its own two writes land in relation to each other, even on a local disk.
+
+A later review read the functions of Linux that "What is left" cites, in copies of its source. They do as is said. Its attacks on the cure for truncations found nothing, and are listed under [L8](L8-append-flags.md).

@@ -11,12 +11,21 @@ from asynchronous import LastingRing
 APPENDS = 500
 
 
-def append(path, access, name):
-    plain, appending, ring, accepted = os.open(path, access), os.open(path, os.O_WRONLY | os.O_APPEND), LastingRing(), []
+def append(path, access, name, stays_open):
+    """Unless it `stays_open`, the descriptor without O_APPEND is opened for each of its appends."""
+    appending, ring, accepted = os.open(path, os.O_WRONLY | os.O_APPEND), LastingRing(), []
+    kept = os.open(path, access) if stays_open else appending
 
     def ask():
         while not is_done:
-            os.fstat(plain), os.stat(path)
+            os.fstat(kept), os.stat(path)
+
+    def append_through_ring(record):
+        plain = kept if stays_open else os.open(path, access)
+        try:
+            ring.begin_write(plain, record, 0, os.RWF_APPEND), ring.erase_entries(), ring.result()
+        finally:
+            stays_open or os.close(plain)
     is_done = False
     asker = in_background(ask)
     for number in range(APPENDS):
@@ -25,19 +34,19 @@ def append(path, access, name):
             if number % 2:
                 os.write(appending, record)
             else:
-                ring.begin_write(plain, record, 0, os.RWF_APPEND), ring.erase_entries(), ring.result()
+                append_through_ring(record)
             accepted.append(record)
         except BlockingIOError:
             pass
     is_done = True
-    asker.join(), os.fsync(appending), os.fsync(plain)
+    asker.join(), os.fsync(appending), os.fsync(kept)
     save(f"{path}.{name.decode()}", b"".join(accepted))
 
 
-def shape(name, access):
+def shape(name, access, stays_open=True):
     def case(_, a, b, c):
         save(a, b"")
-        for child in in_child(lambda: append(a, access, b"a")), in_child(lambda: append(b, access, b"b")):
+        for child in in_child(lambda: append(a, access, b"a", stays_open)), in_child(lambda: append(b, access, b"b", stays_open)):
             os.waitpid(child, 0)
         log, *accepted = (set(Path(c + ending).read_bytes().split()) for ending in ("", ".a", ".b"))
         missing = set.union(*accepted) - log
@@ -46,4 +55,4 @@ def shape(name, access):
     return case
 
 
-main([shape("only_for_writing", os.O_WRONLY), shape("also_for_reading", os.O_RDWR)])
+main([shape("only_for_writing", os.O_WRONLY), shape("also_for_reading", os.O_RDWR), shape("opened_each_time", os.O_RDWR, False)])

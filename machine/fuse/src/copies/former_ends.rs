@@ -45,10 +45,10 @@ impl FormerEnds {
         }
     }
 
-    /// For an answer that gives an open file another size.
+    /// For an answer that gives an open file another size. A writer that opens it later is placed by the same copy.
     pub fn note_answer(&mut self, ino: Ino, former: u64) {
         self.add(ino, former);
-        self.unsettled.extend(self.has_writer(ino).then_some(ino));
+        self.unsettled.insert(ino);
     }
 
     pub fn is_unsettled(&self, ino: Ino) -> bool {
@@ -172,7 +172,6 @@ mod tests {
     #[test]
     fn a_size_that_an_answer_has_replaced_counts_until_the_kernel_is_known_to_have_taken_that() {
         let mut ends = FormerEnds::default();
-        ends.writers.insert((FILE, Handle(1)));
         ends.note_answer(FILE, 4);
         ends.note_no_write(FILE, false);
         ends.note_written(FILE, 6);
