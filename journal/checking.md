@@ -1022,3 +1022,5 @@ Verdict: sound. Each needs the option or its code. The drills and the differenti
 - W21: `strangers_to_a_lost_lock.py sent_after_a_restart` was marked `open`, and is now `fixed`.
   **Verdict:** stricter. Its steps and its judgement are unchanged, and it must now pass. It and the new cases of that script for W21, W24 and L24 that are marked `fixed` passed 11 runs of 11 on busy cores.
   `forgotten_by_a_new_run` now refuses to run outside the runner's namespaces, where it would hide the machine's own `/run`.
+- T3: the differential test no longer takes a `utimensat` that keeps both times for a sight of its path's last name, since Linux does not look at that path. Seed 90026 showed the error. Every other call counts as before.
+  **Verdict:** awaited.

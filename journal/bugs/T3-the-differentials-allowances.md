@@ -49,19 +49,19 @@ All were on four cores of a very busy host, with Linux 7.3, and all but the thir
 | c3e67e3 | 70000; 25,000 | 38 | 964,719 | 221 | 70013 |
 | ba0770a | 80000; 25,000 | 65 | 1,648,055 | 401 | 80042, by an error of the test that is mended ([checking.md](../checking.md)) |
 
-## What remains
-**No run of ten million calls has passed.** A release build made about 1,400 calls a second on those four cores, and kept them busy, so the run takes two hours there:
+## The run that passed
+At 90cc7d9, one run made 10,152,608 calls under 2,446 pauses, and every answer matched. It took an hour on eight cores of a shared host, with a release build without link-time optimisation:
 
-    larkfs-lab differential --seed 80000 --runs 400 --calls 25000 --jobs 16
+    larkfs-lab differential --seed 80000 --runs 400 --calls 25000 --jobs 32
 
-More clusters than about four for each core gain nothing. All five planted bugs that this test must catch are still caught at ba0770a.
+All five planted bugs that this test must catch were still caught at ba0770a.
 
 ## Review
 The verdicts are in [checking.md](../checking.md). The documents had said that a lock is asked for again only once the node's old pages are gone. Nothing in the code waits for those, so that sentence was corrected, and the waits of seed 70013 stay unexplained.
 A file that was made with `O_RDONLY | O_CREAT` was locked, truncated, mapped, written through a second descriptor and from another node, and read 20 s after that node had removed it. All of that worked.
 
-## Later runs of ten million calls
-None has passed. Each was `--seed 80000 --calls 25000`, on a host that was doing much else.
+## Earlier tries at ten million calls
+None of these passed. Each was `--seed 80000 --calls 25000`, on a host that was doing much else.
 
 | Code | Seeds that passed | How it ended |
 |---|---|---|
@@ -69,4 +69,8 @@ None has passed. Each was `--seed 80000 --calls 25000`, on a host that was doing
 | 032eceb | 192, with 4.87 million calls | Within one half minute, 27 seeds failed with a call that got no answer. The host's load was near 3,900, and the nodes that we looked at could not reach their councils. |
 | 0a89ce7 | None | Sixty clusters were started beside `make test` and the outside checker. The host's load stayed over 5,000 for twenty minutes, until they were killed. |
 
-We take the last two for overload. It has not been ruled out that nodes and their guards, once their leases lapse on a crowded host, make the overload worse. The next run needs a host to itself.
+We take the last two for overload. It has not been ruled out that nodes and their guards, once their leases lapse on a crowded host, make the overload worse.
+
+## A name that the node had not seen
+Seed 90026 at 1f07574 failed because a directory's times lagged by 0.15 s behind a name that the node was taken to have seen. Its only call on that name was a `utimensat` that keeps both times.
+Linux returns from such a call before it looks at the path (`fs/utimes.c`), so the node never saw the name. The test no longer counts that call as a sight of one.

@@ -195,7 +195,11 @@ impl State {
             let name = at.path.trim_end_matches('/').rsplit('/').next()?.to_owned();
             Some((self.resolve(program, &at.directory(), true)?.ino, name))
         };
-        self.call_names = call.locations().into_iter().filter_map(last_name).collect();
+        self.call_names = match call {
+            // Linux returns from this before it has looked at the path, so the node sees no name.
+            Call::SetTimes { accessed: NewTime::Keep, modified: NewTime::Keep, .. } => Vec::new(),
+            _ => call.locations().into_iter().filter_map(last_name).collect(),
+        };
         if let Call::Store { map, .. } = call {
             self.stored_since.insert(self.programs[&program].mappings[map].inode.ino, self.call_began);
         }
