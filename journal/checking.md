@@ -625,6 +625,31 @@ Reading the client's and the manager's changes, and aiming at them, found [L26](
 Dropping a node's address on the loopback device is only half a cut, since the connections that it makes come from 127.0.0.1. It loses its lease, but its commits can still arrive.
 So it was for 90 of those 240 jobs and for the other node's cuts. The rest also dropped what the node's group id sent.
 
+## A farm's programs after the last fixes
+A reviewer ran about 18,000 short jobs on five real nodes, in nine runs at `afea76a`, `1f07574` and `3d0e53d`. Two runs had no fault. The others had 84 in all, one at a time: pauses of 0.5 to 6 s, and kills and clean stops with a restart.
+No link was cut, no disk was full, and all but one kind of job ran as root. The jobs were:
+- shell redirections, `tee -a` and Python's `logging` to shared logs, which were also followed, truncated and rotated, and counters under `flock(1)` and `lockf`;
+- jobs that were killed and run again on another machine: in place, through a mapping, after emptying the file, and under a temporary name;
+- `cp -a`, `mv`, rsync, tar, git with `gc` and `fsck`, `make -j` with two linkers, `dd` into one file from three machines, and a cache that renames its files into place;
+- Python's `mmap`, `multiprocessing` and `shutil`, SQLite in its six journal modes (`memory` and `off` only with no fault), LMDB, and seven ways of saving a document, with vim, `ed` and `sed -i` among them.
+
+No confirmed byte was lost, no answer was wrong, and nothing hung. A watcher that looked twice a second saw no call on a healthy node wait for 5 s, leaving aside waits for locks. With no fault there was no error.
+Errors on a node that was being killed or stopped were counted, and not examined. Paused nodes gave three, in jobs that held locks, and one of those was SQLite's "malformed", its word for `EIO`. The databases were sound at the end.
+Healthy nodes gave three errors, all `EIO` from `mv`. The same two kinds were then aimed at in twelve rounds, and are no worse than before:
+
+| `mv` gave `EIO` for | At `90cc7d9` | At `1f07574` |
+| --- | --- | --- |
+| a log whose writer's node is paused (B9) | 8 of 12 | 6 of 12 |
+| a second run in place, whose first stored to a mapping and was killed on a paused node ([L28](bugs/L28-a-killed-job-landed-on-its-second-run.md)) | 9 of 144 | 11 of 144 |
+| the same with plain writes | 1 of 72 | 0 of 72 |
+| the same if the file is emptied first | 0 of 72 | 0 of 72 |
+
+The README had the second only as a guess from the code. `outside/second_run_through_a_mapping.py` now shows it, as it did in 8 runs of 8 on busy cores.
+
+The same reviewer judged the 13 tests of `ccb8482` and `ec1585b` that are expected to fail, and saw no way for them to fail CI by chance. The six in Rust use no real clock or node, and each failed as expected.
+Six scripts showed their bug at the first try in 5 runs of 5 on busy cores. So did `security/many_mounts.py`, whose mounts take locks of the whole host: beside it, another namespace waited at most 80 ms to read its
+table of mounts, and 28 ms for a `stat`. By reading, a node of another suite reads the large table only as it restarts, and only if one of its locked files has the same inode number. That would cost it about a second.
+
 ## The original reproductions, run again
 All 74 scripts that first showed the bugs of the L, S, H, W and B tables were run unchanged on 39f5a78, with the debug program on a very busy host. 67 no longer show their bug. These are the others:
 

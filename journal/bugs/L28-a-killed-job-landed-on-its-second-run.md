@@ -111,6 +111,7 @@ By reading, a mark that keeps the note of an `open` goes no sooner than it would
 - *Forced.* A commit that had been sent before the standstill can still arrive late, on a save through such a descriptor. Only waiting for its answer would rule that out, and then the program could not be killed.
 - *Not tried.* The manager gives up on a writer that keeps its lease after a minute, or after 10 s of silence.
 - *Not tried.* By reading, stores that the kernel hands over after the second run's save are dropped with a mark, which falls on that run.
+  `outside/second_run_through_a_mapping.py` shows that error on real nodes, where a pause is enough: 8 to 14 of its 16 renames gave `EIO`, and 13 did at `90cc7d9`. The bytes were right each time.
 - *Forced,* as in [B11](B11-a-frame-that-was-rendered-again-was-held-back.md). A node that returns between a second run's `open` and its first save still marks the file if it accepted a write after its lease had lapsed.
   That write may have come before the `open` or after it, and every node has had the same messages either way. In the second order the loss must be reported, and waiting brings no further news.
   `nor_if_the_first_run_has_gone_on_writing_while_it_was_cut_off` and `but_a_program_mends_no_loss_of_writes_that_came_after_its_open` are those two orders.
