@@ -28,4 +28,7 @@ It also tests the two rules for pages that are filled before the answer. With bo
 **Tried, and sound.** Behind the same delayed fill: a `write` or `sendfile` past the end, an append, `copy_file_range`, a zeroing past the end, and two lengthenings at once. None lost a byte or hung.
 Under the load, the slowest lengthening took 1.1 s, both before and after this fix.
 
-The fix for punched holes was only read by its reviewer, who found no fault.
+## Review of the fix for punched holes
+It stays. On real nodes, a reviewer tried holes across pages, holes that are filled by stores, two punchers at once, readers beside them, and a puncher that has just stored to its range.
+No save was damaged in two runs of each. With the fix taken out, each of those loads had 6 to 48 saves damaged. But the fix could stall or hang a punch, which is [H19](H19-a-punch-waited-for-fills.md).
+Since then only the ends of a hole are gaps, and those loads still damage nothing.

@@ -66,6 +66,7 @@ One entry for each bug that has been worked on since `d214d2e`: how it showed, i
 - [H16](H16-growth-waited-for-a-closed-file.md): Every call on a file hung for ever, after it was closed while it grew.
 - [H17](H17-the-runner-aborted-other-mounts.md): A node stopped just after it had mounted, because another test had aborted its connection.
 - [H18](H18-a-shard-was-left-with-one-voter-of-two.md): A shard lost its majority for good to one lost disk.
+- [H19](H19-a-punch-waited-for-fills.md): A punch waited for fills that were waiting for it.
 
 ## Wrong answers
 - [W1](W1-cached-reads.md): Reads through the page cache were short, stale or padded with zeroes.

@@ -254,7 +254,7 @@ impl Copies {
         if change.size.is_some() {
             self.pages.originals.note_end(ino, attr.size);
         }
-        self.pages.note_answer(ino, attr.size, self.gap(ino, outset, attr.size), thread, reply);
+        self.pages.note_answer(ino, attr.size, vec![self.gap(ino, outset, attr.size)], thread, reply);
         let entry = self.note(&attr);
         if change.size.is_some() {
             // The caller holds the inode's lock until the kernel has this size, so no write is placed by the old one.

@@ -6,8 +6,9 @@
 //! So if a page has been filled past the old end, a notice raises the size before the answer, which leaves no gap. A later
 //! fill that finds anything but zeroes in the gap waits for the caller (see `pages::trims`).
 //!
-//! A call that punches a hole or zeroes a range clears the ends of that range in the same way, on every kernel. So that range
-//! is a gap too.
+//! A call that punches a hole or zeroes a range clears the ends of that range in the same way, on every kernel. So those ends
+//! are gaps too. The whole pages between them are dropped and not cleared. Their fills must not wait, or they could take all the
+//! kernel's room for requests, while the call waits for a page whose fill has none.
 
 use std::ops::Range;
 
@@ -68,11 +69,12 @@ impl Copies {
             gap = 0..0;
         }
         let cuts_pages = how.zero && [range.start, range.end].iter().any(|at| !at.is_multiple_of(PAGE_BYTES));
+        let mut gaps = vec![gap];
         if cuts_pages {
-            gap = if gap.is_empty() { range.clone() } else { gap.start.min(range.start)..range.end };
+            gaps.extend(cut_ends(&range));
         }
-        if !gap.is_empty() {
-            self.pages.note_answer(ino, u64::MAX, gap, thread, reply);
+        if gaps.iter().any(|gap| !gap.is_empty()) {
+            self.pages.note_answer(ino, u64::MAX, gaps, thread, reply);
         }
         // Pages that have been filled since the change may already have another machine's bytes in the hole.
         if cuts_pages && self.pages.fit(ino).min > range.start {
@@ -81,5 +83,23 @@ impl Copies {
         if how.grow {
             self.extended(ino, range.end);
         }
+    }
+}
+
+/// The parts of a hole that do not fill their pages.
+fn cut_ends(&Range { start, end }: &Range<u64>) -> [Range<u64>; 2] {
+    [start..start.next_multiple_of(PAGE_BYTES).min(end), (end - end % PAGE_BYTES).max(start)..end]
+}
+
+#[cfg(test)]
+mod tests {
+    use super::{PAGE_BYTES as PAGE, cut_ends};
+
+    #[test]
+    fn only_the_ends_of_a_hole_are_gaps() {
+        assert_eq!(cut_ends(&(1..9 * PAGE + 2)), [1..PAGE, 9 * PAGE..9 * PAGE + 2]);
+        assert_eq!(cut_ends(&(PAGE..2 * PAGE + 2)), [PAGE..PAGE, 2 * PAGE..2 * PAGE + 2]);
+        assert_eq!(cut_ends(&(1..2 * PAGE)), [1..PAGE, 2 * PAGE..2 * PAGE]);
+        assert_eq!(cut_ends(&(5..9)), [5..9, 5..9]);
     }
 }

@@ -28,7 +28,7 @@ fn growth_that_waits_for_a_truncation_goes_on_when_the_file_is_closed() {
         assert!(ends_after_close(is_reopened, async |pages| {
             // A page is filled that the caller of a truncation may yet clear.
             let mut reply = Reply::default();
-            pages.file(FILE).unwrap().trims.note(0, 0..0, Delivery::new(0, &mut reply), true);
+            pages.file(FILE).unwrap().trims.note(0, Vec::new(), Delivery::new(0, &mut reply), true);
             assert!(pages.admit_fill(FILE, 0..100, 100));
             let mut growth = pin!(futures::future::maybe_done(pages.await_trims(FILE, 100)));
             let _waits = futures::poll!(&mut growth);

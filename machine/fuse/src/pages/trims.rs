@@ -28,7 +28,7 @@ struct Trim {
     /// The size that the answer has given.
     size: u64,
     /// What the caller clears below that size, because the file has become longer or has a new hole.
-    gap: Range<u64>,
+    gaps: Vec<Range<u64>>,
     delivery: Delivery,
     holds_inode_lock: bool,
     /// Whether the kernel's size may have been raised all the same, as it is at a lapse.
@@ -48,11 +48,11 @@ pub(super) struct Trims {
 const UNCHECKED_MAX: usize = 64;
 
 impl Trims {
-    pub fn note(&self, size: u64, gap: Range<u64>, delivery: Delivery, holds_inode_lock: bool) {
+    pub fn note(&self, size: u64, gaps: Vec<Range<u64>>, delivery: Delivery, holds_inode_lock: bool) {
         if self.answers.borrow().len() >= UNCHECKED_MAX {
             self.forget_finished(|_| true);
         }
-        let trim = Trim { size, gap, delivery, holds_inode_lock, is_overtaken: false };
+        let trim = Trim { size, gaps, delivery, holds_inode_lock, is_overtaken: false };
         self.answers.borrow_mut().insert(trim.delivery.thread(), trim);
     }
 
@@ -79,7 +79,7 @@ impl Trims {
             let part = bytes.slice(within(gap.start)..within(gap.end.max(gap.start)));
             part.pieces().iter().any(|piece| piece.iter().any(|&byte| byte != 0))
         };
-        let clears = |trim: &Trim| trim.is_overtaken && trim.size < end || has_contents(&trim.gap);
+        let clears = |trim: &Trim| trim.is_overtaken && trim.size < end || trim.gaps.iter().any(has_contents);
         self.forget_finished(clears);
         self.answers.borrow().values().any(clears)
     }

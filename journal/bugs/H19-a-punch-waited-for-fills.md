@@ -1,0 +1,17 @@
+# H19: a punch waited for fills that were waiting for it
+
+**How it showed.** A reviewer of [L31](L31-a-lengthening-cleared-another-machines-write.md) had one machine punch nearly all of a mapped file of 64 MiB again and again, while another wrote all over it.
+With 5 threads that read the mapping, the slowest punch took 9.7 s, and with 20 it took 39 s. Without L31's second fix, those took 0.1 s and 0.2 s.
+With 250 threads, one run hung until its nodes were killed, and in another the readers got `SIGBUS`.
+
+**Cause** (from the threads' stacks, and by reading). A fill that finds bytes in a new hole waits until the punch has finished. Before its answer, the punch waits for a drop of the file's pages.
+The drop passes over the pages of waiting fills. But the kernel sends only 128 requests in the background at once. If waiting fills take all of those, the next fill stays in the kernel with its page locked, and the drop waits for that page.
+
+**Fix** (`fuse/copies/gaps.rs`). The caller clears only the parts of the two pages at the ends of its range. It drops the pages between them, as it does for a hole that ends on pages. So only fills of those two wait now.
+The slowest punches of the three loads then took 0.05 s, 0.4 s and 16 s. The last took as long without L31's second fix.
+
+**Test.** `only_the_ends_of_a_hole_are_gaps` checks the ranges. The loads were run by hand, once each, and no test repeats them. **Cost.** None is known. No format changes.
+
+## What is left
+*Not tried.* Waiting fills can still take all the kernel's room, if 128 of them lie at the ends of unfinished punches, or if `max_background` has been lowered.
+`kernel/punch_behind_waiting_fills.py` lowers it to one. We keep L31's fix, since the bug that it cures lost confirmed saves.
