@@ -1,5 +1,7 @@
 # B1: status said better than the truth
 
+**Found by** the first audit of the code: the closed store in its part on storage, and the zones in its sweep of the simulator's seeds. A reviewer of the fix found the third case.
+
 ## A store that is still closed
 A restarted node has its lease before its store is open. Status said `settling` and `safe` meanwhile, because the seat only marked the node's report as old.
 It now says `degraded`, and names each node that has slots and no open store. Test: `data_is_not_called_safe_while_a_node_that_has_restarted_is_still_opening_its_store`.

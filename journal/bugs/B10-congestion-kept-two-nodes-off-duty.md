@@ -1,5 +1,7 @@
 # B10: a congested network kept its first witnesses off duty
 
+**Found by** the simulated test `nodes_that_all_lose_packets_go_on_leading_and_saving`, run with other seeds. The records do not say who ran it.
+
 **How it showed.** `nodes_that_all_lose_packets_go_on_leading_and_saving` passed or failed with the history that its seed happened to have. With other seeds, leaders moved during its second half in 10 runs of 32.
 In all 32, one or two nodes were still quarantined after a minute, although their links were no worse than the rest.
 

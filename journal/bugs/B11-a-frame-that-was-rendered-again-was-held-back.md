@@ -1,5 +1,7 @@
 # B11: a frame that had been rendered again was held back on the machine that first failed
 
+**Found by** a reviewer who read the changes to the client and the manager, and aimed at them.
+
 **How it showed.** A renderer was killed while its node was paused, and the frame was rendered again into the same file on another machine. It was whole, and every other machine could publish it.
 But on the first, `mv` of its directory gave `EIO` once, `ln` gave it until `sync FILE`, and `mv` over the old version gave it for good, even after `touch`.
 

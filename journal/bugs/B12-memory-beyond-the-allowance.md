@@ -1,5 +1,7 @@
 # B12: a node takes more memory than its cache and 300 MiB
 
+**Found by** a reviewer who added up the limits in the code.
+
 **How it showed.** A reviewer added up the limits in the code, found that they come to more than [the guide](../../docs/operations.md#sizing) allows (promise D59), and measured it.
 These are the peaks of one node's resident memory, with a cache of 16 MiB, so that 316 MiB are allowed. The program was a debug build, on three to five nodes, and there was no fault.
 

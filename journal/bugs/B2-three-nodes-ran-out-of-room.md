@@ -1,5 +1,7 @@
 # B2: among three nodes, saves failed while one was down or its disk was full
 
+**Found by** the first audit of the code, in its part on storage.
+
 **How it showed.** With one of three nodes down and half the room live, an `fsync` waited 40 s and got `ENOSPC`, while `df` showed 79% free. And if something else had filled one disk,
 every save failed as soon as a second disk had one byte less to give than its `capacity`.
 

@@ -1,5 +1,7 @@
 # B3: `ENOSPC` while `df` showed room
 
+**Found by** the first audit of the code, in its part on storage, and by the first outside check of the promises. The journal or the guides had already admitted a part of it.
+
 | How it showed | Cause | Fix | Test |
 |---|---|---|---|
 | A machine whose own disk was full got `ENOSPC` from a cut of three seconds. | One full member made a group count as full, though the others were only silent. | A save's patience runs only while its node has a valid lease, and not while the figures show room and a node that is up is out of its reach (`log/space.rs`). | `a_save_waits_out_a_cut_though_others_have_filled_its_writers_disk`, `a_writer_that_reaches_only_a_full_disk_waits_for_as_long_as_the_others_are_out_of_its_reach` |

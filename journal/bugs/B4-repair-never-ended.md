@@ -1,5 +1,7 @@
 # B4: a repair never ended, and a replica stayed behind
 
+**Found by** the simulator, and the first audit of the code traced it. The journal had already admitted the replica that stays behind, and the records do not say who found that.
+
 **How it showed.** After all faults had healed, a few fragments stayed missing for ever, on disks that were 60% full or more. Of the 200 seeds of `sim --cramped --heavy --seed 9160000`, 13 failed at `93debf7`.
 
 We traced 9160107 and 9160154, which had been new at that commit. In the first, metadata filled four disks of eight, and three were 60% empty. In the second it filled five of six. In both it had overshot its limit,

@@ -1,5 +1,7 @@
 # B5: saves take over 5 s on full disks
 
+**Found by** the simulator. The first audit of the code traced it, and showed that it needs no fault.
+
 This is still open, but rarer. [Three more causes](#three-more-causes) are cured, and [four later ones](#four-later-causes).
 
 **How it showed.** In `sim --cramped --lone-fault 8` and `sim --cramped --sick --lone-fault 14`, a save on a healthy node took 5 to 6 s, also before any fault. Behind a hung disk it took up to 13 s.

@@ -1,5 +1,7 @@
 # B6: Losing a node cost readers of tiles five to eight times its share
 
+**Found by** the first audit of the code, in its part on throughput. That followed up a measurement by the first outside check of the promises.
+
 ## How it showed
 With one node of 24 cut off, readers of 64 KiB tiles lost 23 to 32% of their throughput, where about 4% is promised. On links of 50 Mbit/s a rebuild took another 20%.
 

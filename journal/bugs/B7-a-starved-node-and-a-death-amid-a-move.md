@@ -1,5 +1,7 @@
 # B7: a starved node loses its lease, and a death amid a move holds up bystanders
 
+**Found by** the measurements in [scale.md](../scale.md) and [cost-of-a-death.md](../cost-of-a-death.md). The records do not say who made them.
+
 This is still open. Neither form loses saved data or gives a wrong answer.
 
 **How it showed.** With 1,000 nodes on one host, a healthy node lost its lease in about one peak of five ([scale.md](../scale.md) has the causes that were cured).

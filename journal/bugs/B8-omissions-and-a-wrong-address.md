@@ -1,5 +1,7 @@
 # B8: omissions in the guides, a silent old kernel, and a wrong address
 
+**Found by** the first audit of the code, as it took stock of what the documents admit.
+
 **A restart breaks open files.** The guide did not say so. `docs/operations.md` now does, where it describes stopping and upgrading.
 
 **Shared mappings before Linux 6.6.** They failed, and nothing said why. A node now refuses such a kernel ([W11](W11-mounts-that-cannot-keep-the-promises.md)).

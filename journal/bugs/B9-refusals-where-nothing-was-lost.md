@@ -1,5 +1,7 @@
 # B9: a file is held back although its writer lost nothing
 
+**Found by** somebody whom the records do not name. It is a price of the fix for L2, and was first written down with that fix's second review.
+
 **How it showed.** A machine opened a file with `O_RDWR`, wrote nothing, and was paused. On a healthy machine, `fsync`, `link` and `rename` of that file gave `EIO`. So they did for a mapping that had been synced.
 
 **Cause.** The fix of [L2](L2-unsaved-files-replaced-saved-ones.md) lists a node as a file's writer from its `open`, for five seconds after each write, and for as long as the file has pages that could be stored to.

@@ -1,5 +1,7 @@
 # H1: an append and a page fill waited for each other for ever
 
+**Found by** the first outside check of the promises.
+
 **How it showed.** One machine appended to a file and sent its end, while another lengthened and truncated it. An append never returned, and the guard gained a thread with every attempt to find out why.
 
 **Cause.** The kernel drops a write's pages before it sends the request, as well as after the answer. So an appender can block on a held fill in its next write, of which the node has not heard.

@@ -1,5 +1,7 @@
 # H10: with a fast timer, a free lock was never granted
 
+**Found by** the first audit of the code, in its part on writes and locks.
+
 ## How it showed
 A program with a signal every millisecond did not get twenty free locks in 20 s, and `cat` of the file then waited too (`writes/lock_with_timer.py`).
 

@@ -1,5 +1,7 @@
 # H11: a silent guard stalled other nodes, and its threads had no bound
 
+**Found by** the first audit of the code, in its part on the mount and the kernel, and by the first outside check of the promises. The journal or the guides had already admitted a part of it.
+
 **How it showed.** With only the guard of one node stopped, another node's save to a file that was mapped there waited 24 s. And during a pause of a node with 2,000 dirty files, its guard had 4,020 threads.
 
 **Cause.** The node replaced a guard only when its socket closed. It went on renewing its lease, so the others waited until they took it for deaf.

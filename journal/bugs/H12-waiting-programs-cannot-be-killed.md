@@ -1,5 +1,7 @@
 # H12: on a machine that is cut off, some waiting programs could not be killed
 
+**Found by** the first audit of the code, in its part on writes and locks. The guides had already admitted the wait in `mmap`.
+
 **How it showed.** With its cluster out of reach, a program outlived `kill -9` if it was in `exit`, behind another's `fsync`, in AIO or in `mmap`.
 
 **AIO is cured.** Its requests were sent in the background, where no signal reaches them, and `exit` waited for them all. The mount no longer asks for `ASYNC_DIO`, so the submitter waits for each request itself and is let go like any caller.

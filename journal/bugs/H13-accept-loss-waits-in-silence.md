@@ -1,5 +1,7 @@
 # H13: `accept-loss` could wait without end, and without a word
 
+**Found by** the first audit of the code, in its part on operations.
+
 ## How it showed
 With machines down, the command printed nothing for minutes.
 

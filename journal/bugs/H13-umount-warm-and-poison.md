@@ -1,5 +1,7 @@
 # H13: `umount` left a node down, `warm` did not end, and one request could crash six managers
 
+**Found by** the first audit of the code, for `umount` and `warm`. The journal had already admitted the crashes of managers, and the records do not say who found those.
+
 ## `umount`
 **Cause.** The node stopped with status 0, and the service restarts only one that has failed. The others then lacked its share of their data.
 

@@ -1,5 +1,7 @@
 # H14: a bystander kept a lock from before a restart
 
+**Found by** the second outside check of the promises.
+
 ## How it showed
 A node was restarted under a lock, whose holder then ended. That machine's programs waited for the lock for ever, because another process had the file open on the old mount (`outside/lock_kept_by_bystander.py`).
 

@@ -1,5 +1,7 @@
 # H15: Calls waited for up to a minute while a file was truncated, stored to and written
 
+**Found by** the fourth outside check of the promises.
+
 ## How it showed
 With no fault, five of eight runs of `lab/outside/tangle.py` had calls that waited for over 15 s. Twice a healthy node's lease was ended, because it answered no recall. The fix of [W2](W2-old-pages-and-sizes-on-a-healthy-node.md) had caused it.
 

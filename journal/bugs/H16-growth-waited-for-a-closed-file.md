@@ -1,5 +1,7 @@
 # H16: Every call on a file hung for ever, after it was closed while it grew
 
+**Found by** a full run of the tests, in the scenario `zeroes.py`. The records do not say who ran it.
+
 ## How it showed
 With no fault, one full run of the tests hung in `lab/posix/scenarios/zeroes.py`. A program was waiting in `lseek` for the node, and was being held by the guard.
 The same scenario then hung once in about a hundred runs of 12 s on busy cores. With readers that close the file after a few milliseconds, it hung on all four clusters that were tried, within three runs each.

@@ -1,5 +1,7 @@
 # H17: the runner of the scripted cases aborted other tests' mounts
 
+**Found by** a run of the scenarios and one of the differential test, in each of which a node exited. The records do not say who ran them.
+
 **How it showed.** On a host where many tests ran at once, a node twice exited with "somebody has unmounted the file system", 4 ms and 14 ms after it had begun to serve. One was in the scenarios, and one in the differential test.
 In the same minutes, some scripted cases said that their cluster did not start.
 

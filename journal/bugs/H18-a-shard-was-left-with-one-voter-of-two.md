@@ -1,5 +1,7 @@
 # H18: A shard lost its majority for good to one lost disk
 
+**Found by** the simulator.
+
 ## How it showed
 At 39f5a78, `sim --seed 27028560 --nodes 3 --sick --stragglers 1000` left one shard without a manager for ever. The log has its steps:
 node 3 was quarantined at 6.43 s, node 4 became a learner at 6.46 s, node 1 lost its disk at 6.93 s, and the removal of node 3 took effect at 6.95 s.

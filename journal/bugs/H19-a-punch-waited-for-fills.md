@@ -1,5 +1,7 @@
 # H19: a punch waited for fills that were waiting for it
 
+**Found by** a reviewer of the fix for L31.
+
 **How it showed.** A reviewer of [L31](L31-a-lengthening-cleared-another-machines-write.md) had one machine punch nearly all of a mapped file of 64 MiB again and again, while another wrote all over it.
 With 5 threads that read the mapping, the slowest punch took 9.7 s, and with 20 it took 39 s. Without L31's second fix, those took 0.1 s and 0.2 s.
 With 250 threads, one run hung until its nodes were killed, and in another the readers got `SIGBUS`.

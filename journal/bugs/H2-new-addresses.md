@@ -1,5 +1,7 @@
 # H2: After a power cut, new addresses kept the cluster down
 
+**Found by** the first audit of the code, in its parts on operations, and on the council and the boot.
+
 ## How it showed
 DHCP gave most of the council's machines new addresses after a power cut. Every disk was sound, and every machine reached the first one, but none ever mounted.
 

@@ -1,5 +1,7 @@
 # H3: A read waited for ever after one disk had stalled
 
+**Found by** the first audit of the code, in its part on storage.
+
 ## How it showed
 A holder's disk stalled for a second. A busy reader rebuilt one of its chunks from parity, evicted it, and asked for it again just as the holder
 caught up. That read never returned, and nor did any later read of those blocks on that node.

@@ -1,5 +1,7 @@
 # H4: One waiting `rename` froze a healthy directory, and renames that crossed livelocked
 
+**Found by** the first audit of the code, in its part on metadata.
+
 ## How it showed
 - A directory whose shard was down was moved to the root. From then on nothing that needed a `stat` of the root returned, on any node.
 - With one node dead, one `rename` held an unrelated `stat` of the root for 1.85 s.

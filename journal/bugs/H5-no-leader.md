@@ -1,5 +1,7 @@
 # H5: The council or a shard stayed without a leader
 
+**Found by** the first audit of the code: the hung disk in its part on the council and the boot, and the inherited removal in its sweep of the simulator's seeds.
+
 ## How it showed
 1. After a power cut, one disk hung before the other machines were up. In 3 of 24 simulated cases the cluster did not start until that node was killed.
 2. A leader died just as it removed a voter. That voter was elected, committed its own removal, and stepped down. In 12 of 500 seeds the idle group

@@ -1,5 +1,7 @@
 # H6: a node did not start from a live backup, on a full disk, or with a bad sector
 
+**Found by** the first audit of the code, in its part on the council and the boot, and by the first outside check of the promises.
+
 ## A backup that was read while its node ran
 **How it showed.** The node aborted inside redb at every start.
 

@@ -1,5 +1,7 @@
 # H7: Saves waited for as long as one path dropped large packets
 
+**Found by** somebody whom the records do not name. [sick-machines.md](../sick-machines.md) had left it open, and the first audit of the code reproduced it.
+
 ## How it showed
 Packets of over 1,000 bytes were dropped between a manager and two of the seven other machines. Saves on those two were still waiting after 60 s, and status said `ok`.
 

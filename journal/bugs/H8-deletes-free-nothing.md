@@ -1,5 +1,7 @@
 # H8: one erasure that could not be written stopped a store
 
+**Found by** the first audit of the code, in its part on storage.
+
 **How it showed.** On a disk that something else had filled to the last byte, deleting files freed nothing, and the store took no more.
 
 **Cause.** A failed put's cell is erased by the next batch. If that cell was the first in its page of the table, it lay in a hole, and erasing it needed a block. That failed every later batch,

@@ -1,5 +1,7 @@
 # H9: A read never ended amid small writes
 
+**Found by** the first audit of the code, which tried a condition that [busy-reads.md](../busy-reads.md) had stated and the promise had left out.
+
 ## How it showed
 Four programs updated records of 8 bytes in one table, and saved after each 2,000. A read of the table's 1,000 KiB on a fifth machine was still waiting after 60 s.
 

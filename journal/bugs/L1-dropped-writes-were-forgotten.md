@@ -1,5 +1,7 @@
 # L1: writes were dropped, and the next `fsync`, unlock and `close` all succeeded
 
+**Found by** the first audit of the code, in its parts on metadata, and on writes and locks.
+
 **How it showed.** On a full cluster, `program > frame && sync frame` ended with status 0, and the frame had 2 of its 16 MiB. And after a pause under a lock, a program that
 started any child could unlock, `fsync` and `close` with success, although its write was gone.
 

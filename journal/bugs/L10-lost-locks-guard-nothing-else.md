@@ -1,5 +1,7 @@
 # L10: the holder of a lost lock went on changing other files
 
+**Found by** the first audit of the code, in its part on real programs.
+
 ## How it showed
 After one pause, SQLite's stale journal was saved, and undid a healthy node's commits (`programs/sqlite_after_pause.py`). LMDB lost a commit and hung, on a single machine
 (`programs/lmdb_after_pause.py`).

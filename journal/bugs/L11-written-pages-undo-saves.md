@@ -1,5 +1,7 @@
 # L11: a page that was written back undid other saves
 
+**Found by** the first audit of the code, in its part on the mount and the kernel, and by the first outside check of the promises. Three of its forms were known bugs already.
+
 **How it showed.** One machine stored to a shared mapping, and another saved other bytes of the same page. In nine different ways the old bytes came back over that save,
 with no fault, and also with `msync` after every store. `copy_file_range` threw away stores to the rest of its pages.
 

@@ -1,5 +1,7 @@
 # L12: unlocking, renaming and exiting left stores behind
 
+**Found by** the first audit of the code, in its parts on the mount and the kernel, and on real programs, and by the first outside check of the promises.
+
 **How it showed.** A mapped counter under a lock reached 50 after 100 turns. A file that was filled through a mapping and renamed into place held zeroes on other machines.
 So did one whose program closed its descriptor, filled the mapping and exited with status 0.
 

@@ -1,5 +1,7 @@
 # L13: zeroes were saved after a `read` into a mapping, and over an append
 
+**Found by** the first audit of the code, in its part on the mount and the kernel, and by the first outside check of the promises.
+
 **How it showed.** Workers read one file into mappings of another, and dozens of pages stayed zero although every call succeeded. And a machine that stored to a file's last page saved zeroes over another machine's append.
 
 **Cause.** Every `read` is direct I/O, so the kernel pins the buffer's pages and then waits. Dropping pages ignores pins, and each `mmap` drops them all, so the answer was copied into pages of no file.

@@ -1,5 +1,7 @@
 # L14: a paused node's dirty pages stayed readable and writable
 
+**Found by** the first audit of the code, in its part on the mount and the kernel.
+
 **How it showed.** Three seconds after another machine's `fsync`, seven of eight loads gave the old byte. A store of the value that the page still showed was confirmed by `msync`, and vanished.
 When that was cured, `sendfile` and `splice` still gave the old bytes.
 

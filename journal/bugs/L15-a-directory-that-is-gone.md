@@ -1,5 +1,7 @@
 # L15: a node wrote into a disk that was mounted over it, and into files that were deleted
 
+**Found by** the first audit of the code, in its parts on the council and the boot, and on operations.
+
 **How it showed.** The guide said to mount a late data disk and restart the node. The node that ran on the bare directory then overwrote that disk's
 identity. And a node whose files had been deleted went on confirming saves, with status `ok`.
 

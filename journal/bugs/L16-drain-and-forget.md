@@ -1,5 +1,7 @@
 # L16: `drain` and `forget` gave up last copies and votes
 
+**Found by** the first audit of the code, in its parts on storage and on operations.
+
 **How it showed.** A node came back with fragments that nobody else had, or still voted in shards whose heirs had no room. With any other fault at that moment,
 `drain` said that it held nothing, and `forget` agreed.
 

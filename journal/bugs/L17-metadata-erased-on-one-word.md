@@ -1,5 +1,7 @@
 # L17: Nodes erased their metadata on one peer's word
 
+**Found by** the first audit of the code, in its parts on operations, and on the council and the boot. The journal or the guides had already admitted a part of it.
+
 ## How it showed
 - Five machines were put back from backups that had been taken seconds apart. Three erased what had been restored, and the cluster never started again.
 - After a power cut, old snapshots that held most of the seats of their time came up first, and formed a council. It told each sound node that it was no member, and those erased themselves.

@@ -1,5 +1,7 @@
 # L18: Once most of the council's disks were gone, so was every file
 
+**Found by** the simulator. The first audit of the code traced it, and reproduced it on real nodes.
+
 ## How it showed
 Two machines of four, or three seats of twelve, got new images. Nearly all fragments and most shards were whole, but no node got a lease again, and `accept-loss` refused.
 A cluster that was put back from backups of different ages ended the same way. In the simulator, a flipped bit lay unseen in a third seat while two others were emptied.

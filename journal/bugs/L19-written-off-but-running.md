@@ -1,5 +1,7 @@
 # L19: Nodes that were written off while they ran undid later saves
 
+**Found by** the first audit of the code, in its part on the council and the boot. The journal or the guides had already admitted a part of it.
+
 ## How it showed
 Three replicas of a shard were behind a dead switch, and an operator named them with `--gone`. When the switch returned, a save that had been made since was gone, and status said `ok`.
 

@@ -1,5 +1,7 @@
 # L2: a file whose writes were dropped replaced the saved version
 
+**Found by** the first audit of the code, in its parts on writes and locks, on metadata, and on real programs.
+
 **How it showed.** `program > new && mv new scene` succeeded on a full cluster, and left the scene empty. So did `oiiotool a.exr -o a.exr`, and `tar --remove-files` removed its
 source. A `rename` before `close` did the same after a lost lock, or a commit that found no room for its metadata.
 

@@ -1,5 +1,7 @@
 # L20: a repeated relocation pointed a file at a deleted segment
 
+**Found by** the first audit of the code, in its part on storage.
+
 **How it showed.** A cleaning job left one piece behind, and its worker was paused. The copy died and was deleted. The worker woke and sent the relocation again,
 which moved that piece to the deleted copy.
 

@@ -1,5 +1,7 @@
 # L21: saves went to hidden directories, to clones, and under a mount point
 
+**Found by** the first audit of the code, in its part on the council and the boot. The journal or the guides had already admitted a part of it.
+
 ## Stand-ins that start from a hidden directory
 Three machines that had begun on their system disks booted without their later data disks. The old directories got duties at once, and what was saved to them vanished when the
 disks were back. The chair took the node with the lower number for the real disk. It now takes the one that has been in the map for longer without a break

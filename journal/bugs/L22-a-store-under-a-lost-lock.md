@@ -1,5 +1,7 @@
 # L22: a store under a lost lock was dropped, and the unlock succeeded
 
+**Found by** the second outside check of the promises.
+
 **How it showed.** In [the outside check](../promise-checks.md), two programs on two nodes both added one to the same value of a counter under one lock, and both saw every call succeed.
 The first one's node had been paused, and it changed the counter through a mapping.
 

@@ -1,5 +1,7 @@
 # L23: a killed program's stores landed on later saves
 
+**Found by** the second outside check of the promises.
+
 **How it showed.** Jobs stored to mappings, their node was paused, and they were killed. Another machine saved their files afresh, and when the node returned, the dead jobs' stores landed on those saves.
 With 30 files of 256 separate dirty pages each, that happened to 29.
 

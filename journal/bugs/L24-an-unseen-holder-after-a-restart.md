@@ -1,5 +1,7 @@
 # L24: a holder that the node cannot see writes after a restart
 
+**Found by** the fourth outside check of the promises.
+
 **How it showed.** In [the fourth check of the promises](../promise-checks.md), nodes ran without `CAP_SYS_PTRACE` and `CAP_DAC_READ_SEARCH`, and so with `--risk-wrong-answers`. A job held a lock while its node restarted.
 Four seconds later its child wrote the counter, which went back from 31 to 25. A node with all capabilities gives that child `EIO`.
 

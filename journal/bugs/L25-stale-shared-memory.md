@@ -1,5 +1,7 @@
 # L25: SQLite and LMDB trusted the shared memory of a machine that had just gone away
 
+**Found by** the second scenario of `lab/posix/scenarios/databases.py`. The records do not say who ran it.
+
 **How it showed.** Programs on two machines kept trying to open one database in SQLite's WAL mode, and one of LMDB, while the first machine was paused again and again.
 In one run of three, SQLite lost a commit that it had confirmed. In another, a database made no more progress after the first pause. That run was not traced, and a mutex of LMDB that had been left locked would explain it.
 

@@ -1,5 +1,7 @@
 # L26: a live program's writes were dropped with those of a killed one
 
+**Found by** a reviewer who read the changes to the client and the manager, and aimed at them.
+
 **How it showed.** Two programs of one machine appended to one log, each through its own descriptor. The node was paused, and one of them was killed meanwhile by `timeout`. When the node returned, the other had lost
 lines that `write` had accepted, and its descriptor gave `EIO` from then on, which ended it.
 

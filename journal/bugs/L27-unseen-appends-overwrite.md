@@ -1,5 +1,7 @@
 # L27: appends of programs that the node cannot see overwrite each other
 
+**Found by** the fifth outside check of the promises.
+
 **How it showed.** In [the fifth check of the promises](../promise-checks.md), `hail unprivileged` (seed 41036, at 20216bc) left a damaged record in a log. Two nodes that ran with `--risk-wrong-answers`, and without `CAP_SYS_PTRACE`,
 had appended with `RWF_APPEND` through io_uring within 20 ms of each other. Both appends were reported as saved. `pwritev2` does the same, and no fault is needed.
 

@@ -1,5 +1,7 @@
 # L28: with no fault, a killed job's writes landed on its second run
 
+**Found by** whoever ran the original reproductions again, and tried shapes near them. The records give no other role.
+
 **How it showed.** On links of 1 Gbit/s, a job wrote 100 MiB and was killed. Once it had ended, another node saved the same file. A second later the file held the killed job's bytes, in three runs of three.
 Stores to a mapping did the same.
 

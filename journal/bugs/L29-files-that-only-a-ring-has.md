@@ -1,5 +1,7 @@
 # L29: a program that had a file only in an io_uring exited before its writes were saved
 
+**Found by** whoever ran the original reproductions again, and tried shapes near them. The records give no other role.
+
 **How it showed.** A program registered a file in an io_uring, closed its descriptor, overwrote some bytes and exited with 0. Another node then read the old bytes, and a crash in the next second would have lost the new ones.
 So it was with a file that the ring had opened without a descriptor.
 

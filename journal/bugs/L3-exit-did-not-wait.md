@@ -1,5 +1,7 @@
 # L3: a program with threads exited with 0 before its output was saved
 
+**Found by** the first audit of the code, in its part on writes and locks.
+
 **How it showed.** After `render > frame` had ended with status 0, another node read an empty frame. It took a second thread, and a save of over 250 ms.
 
 **Cause.** In a normal `exit`, Linux ends the other threads as if by `SIGKILL`, and the last of them closes the files. The node took that thread for killed, and let it go without waiting.

@@ -1,5 +1,7 @@
 # L30: an unlock succeeded although its program's changes had been dropped
 
+**Found by** the outside checker's schedule `hail unprivileged`, run on the first cure of L24. A reviewer then reproduced it.
+
 **How it showed.** Once in `hail unprivileged` (seed 44002), with the first cure of [L24](L24-an-unseen-holder-after-a-restart.md). A program that was taken for the holder of one lost lock held another, which was valid.
 It stored to a mapping, unlocked and ended, and nothing failed, but the store was gone. A reviewer then reproduced that every time, on nodes with all privileges: for a true holder of both locks,
 for a program that only shares the mapped file with the holder of a lost lock, and for a buffered `write` to a file on which another program lost its lock.

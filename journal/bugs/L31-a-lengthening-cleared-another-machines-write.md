@@ -1,5 +1,7 @@
 # L31: lengthening a mapped file had zeroes saved over another machine's write
 
+**Found by** a reviewer who aimed at a form of W25.
+
 **How it showed.** A reviewer aimed at a form of [W25](W25-bytes-cleared-in-a-pipe.md) that was known only from reading. One machine lengthened a file by `ftruncate` or `fallocate`, and stored to its old last page.
 Another wrote behind the old end as soon as it saw the new size. With no fault and nothing delayed on purpose, 4 of its 92 saves were damaged. With a delayed fill, all 3,000 written bytes were replaced by zeroes every time.
 

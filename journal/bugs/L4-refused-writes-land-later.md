@@ -1,5 +1,7 @@
 # L4: a call that gave `ENOSPC` took effect later
 
+**Found by** the first audit of the code, in its parts on metadata, and on writes and locks.
+
 **How it showed.** An `O_DSYNC` append that was refused and made again was in the file twice. A refused punch later zeroed saved bytes. And a save whose `fsync` and `close` had failed landed on
 another node's later save, because a viewer had the file open.
 

@@ -1,5 +1,7 @@
 # L5: a killed job's changes landed whenever its node returned
 
+**Found by** the first audit of the code, in its part on metadata.
+
 **How it showed.** A job on a cut-off node hung in `rm` or a truncation, and was killed and run again elsewhere. When the node returned, the old call hit the new frame. Buffered writes came back in the same way.
 
 **Cause.** A change was sent again under each new lease, and nothing asked whether its caller was still there.

@@ -1,5 +1,7 @@
 # L6: two holders of one exclusive lock
 
+**Found by** the first audit of the code, in its part on writes and locks.
+
 ## How it showed
 A worker was killed while its save was slow, and its successor took an `fcntl` lock. Another node then got the same lock (`writes/dead_process_unlocks.py`).
 After a restart of the node, the command of `flock FILE command` overwrote what the next holder had saved (`writes/lock_lost_at_restart.py`).

@@ -1,5 +1,7 @@
 # L7: an asynchronous write truncated others' saves, or was stored shuffled
 
+**Found by** the first audit of the code, in its parts on writes and locks, and on the mount and the kernel.
+
 **How it showed.** A write through AIO failed with `ENOSPC`, and 4 MiB that another machine had saved to the file were gone. And with no fault at all, an append of
 8 MiB through AIO or io_uring was stored with its megabytes out of order.
 

@@ -1,5 +1,7 @@
 # L8: `RWF_APPEND` overwrote another machine's save, and `RWF_NOAPPEND` appended
 
+**Found by** the first audit of the code, in its parts on writes and locks, and on the mount and the kernel. The guides had said only that such an append was not atomic.
+
 **How it showed.** Two machines took turns to append with `pwritev2(RWF_APPEND)` and `fsync`, and half of the lines were lost. A write with `RWF_NOAPPEND` went to the end of the file.
 
 **Cause.** `fuse_write_flags` passes on the descriptor's flags and the call's request to sync, and nothing else. So the first arrived as a plain write at the kernel's size of the file,

@@ -1,5 +1,7 @@
 # L9: a lock was released before its holder's other files were saved
 
+**Found by** the first audit of the code, in its part on real programs.
+
 ## How it showed
 Sixty jobs locked one file, updated another and exited with 0, and the counter said 32 (`programs/exit_unlocks_before_saving.py`).
 A killed SQLite writer left half a transaction for good (`programs/sqlite_killed_writer.py`).

@@ -3,6 +3,9 @@
 One entry for each bug that has been worked on since `d214d2e`: how it showed, its cause, its fix, its tests and its cost. What is still open is in the README's [known issues](../../README.md#known-issues).
 [cost-of-fixes.md](../cost-of-fixes.md) times the fixes together.
 
+Under its title, each entry says who found the bug, by role. That line is about the bug as it first showed, and not about the forms that reviews found later.
+The *first audit of the code* is the [hostile reading of `d214d2e`](../open-bugs.md), which was made in parts and before any of these fixes. The *outside checks of the promises* are in [promise-checks.md](../promise-checks.md).
+
 ## Lost data
 - [L1](L1-dropped-writes-were-forgotten.md): Writes were dropped, and the next `fsync`, unlock and `close` all succeeded.
 - [L2](L2-unsaved-files-replaced-saved-ones.md): A file whose writes were dropped replaced the saved version.

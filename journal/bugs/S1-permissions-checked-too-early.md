@@ -1,5 +1,7 @@
 # S1: a permission was checked before its change, and not in it
 
+**Found by** the first audit of the code, in its parts on security and on metadata.
+
 **How it showed.** In a sticky directory, a user's `rename` replaced the file that another user had just made and saved. A former owner's `chmod 666` landed on root's file.
 A `rename` that its user had parked inside the kernel took effect ten seconds after root had closed the directory.
 

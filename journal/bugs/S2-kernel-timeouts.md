@@ -1,5 +1,7 @@
 # S2 and W11: the kernel's timeouts rested on a user's thread
 
+**Found by** the first audit of the code, in its part on security. The guides had already admitted the 50 ms of W11.
+
 **How it showed.** A user who let a listing stall read files in a directory that had been given mode 700 two seconds before. A thread that got no core after a `stat` held up another machine's
 saves for 20 s, and cost its own machine the lease. And after a short sleep, or a late answer, names and attributes were stale for 50 ms (W11).
 

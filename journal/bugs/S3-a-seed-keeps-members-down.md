@@ -1,5 +1,7 @@
 # S3: Whatever answered at a seed's port could keep members from starting
 
+**Found by** the first audit of the code, in its parts on security and on operations.
+
 ## How it showed
 - With the first machine's node stopped, an ordinary user listened on its port and sent 65 bytes. Every member that then restarted exited with "it speaks protocol version 0".
 - The first machine booted with an empty disk and `--new`, as the README's commands had it. The other five exited at every start, and each told the operator to empty its directory.

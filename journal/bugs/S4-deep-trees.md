@@ -1,5 +1,7 @@
 # S4: a deep tree cost a node its lease, and stalled all moves of directories
 
+**Found by** the first audit of the code, in its part on security.
+
 **How it showed.** With 6,000 sleeping processes in a chain of 8,000 directories, their node was held for 2 to 5 s at a time, and lost ten leases in 38 s.
 One process that moved a directory to and fro at depth 4,000 made an unrelated `mv` on another machine take 3 to 21 s.
 

@@ -1,5 +1,7 @@
 # S5: open directories took a node's memory without bound
 
+**Found by** the first audit of the code, in its parts on security, and on writes and locks.
+
 **How it showed.** A user opened one directory of 1,000 long names 3,000 times, and read a little through each descriptor. The node grew from 21 MiB to 1,657 MiB.
 Also, 16,384 waiters for locks kept every other question from their manager's node.
 

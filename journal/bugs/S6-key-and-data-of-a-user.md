@@ -1,5 +1,7 @@
 # S6: a key file or data directory that a user owned was accepted
 
+**Found by** the first audit of the code, in its part on security.
+
 **How it showed.** Root's node served with a key file of mode 600 that belonged to an ordinary user, as after `scp` and `sudo mv`. It also kept its data in a directory that a user could write.
 
 **Cause.** Only the key file's mode was checked.

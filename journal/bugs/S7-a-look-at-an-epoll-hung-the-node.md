@@ -1,5 +1,7 @@
 # S7: a user could hang his machine's node with an epoll descriptor
 
+**Found by** a reviewer of the fix for L13.
+
 **How it showed.** In a review, with no fault. A program called `epoll_wait` with a buffer whose page did not come. It then saved a store to a mapping, or opened a file that it had locked with `flock`.
 The node answered nobody from then on.
 

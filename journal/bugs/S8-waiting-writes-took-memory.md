@@ -1,5 +1,7 @@
 # S8: waiting writes took a node's memory without bound
 
+**Found by** whoever ran the original reproductions again, and tried shapes near them. The records give no other role.
+
 **How it showed.** A user's 1,500 threads each wrote the same MiB of his memory to a file of their own. On a healthy cluster the node grew from 42 MB to 940 MB. With the cluster out of reach, 1,300 threads took it to 1,417 MiB.
 
 **Cause.** The bound of 128 MiB is on the write buffer. A write that waits for room in it, or for its manager, keeps the bytes that came with its request, and the kernel allows one request for each thread.

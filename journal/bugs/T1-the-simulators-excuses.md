@@ -1,5 +1,7 @@
 # T1: the checks excused more than the promises do
 
+**Found by** the first audit of the code, by reading the simulator's rules.
+
 **How it showed.** By reading. A call that never returned was excused if its node crashed at any later time, even an hour later. And in a run with small disks, or in which something else filled one,
 every `ENOSPC` of a write was excused. So the simulator could not have seen [B2](B2-three-nodes-ran-out-of-room.md) or [B3](B3-enospc-beside-free-room.md).
 

@@ -1,5 +1,7 @@
 # T2: The simulator's last stage raised false alarms
 
+**Found by** the first audit of the code, in its sweep of the simulator's seeds.
+
 ## How it showed
 With `--stragglers 8000`, five seeds of about a thousand ended with "the files that survived a loss could not be read". Others lost their council, in a stage that was meant to keep it.
 

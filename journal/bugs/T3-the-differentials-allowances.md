@@ -1,5 +1,7 @@
 # T3: the differential test allowed more than the documents do
 
+**Found by** the first audit of the code, which compared each allowance with its sentence in the guides.
+
 ## How it showed
 Three limits of time were wider than their sentences: 2 s for "a second", and 5 s and 10 s for "a moment". Several other allowances left out more calls than their sentences cover. No run of ten million calls had passed.
 

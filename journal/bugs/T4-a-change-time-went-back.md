@@ -1,5 +1,7 @@
 # T4: a file's change time went back
 
+**Found by** the differential test.
+
 **How it showed.** In seed 40369 of the differential test, an `unlink` waited 3 s for a paused node, and the file's `ctime` was then 2 s earlier than the oracle's. The seed passed when it was run again, and the test was suspected.
 But the oracle gets each call first, so no stamp of that `unlink` could be earlier than the oracle's.
 

@@ -1,5 +1,7 @@
 # W1: reads through the page cache were short, stale or padded with zeroes
 
+**Found by** the first audit of the code, in its part on security, and by the first outside check of the promises. The guides had already admitted a part of it.
+
 **How it showed.** With `--cached-reads`, a `read` could return fewer bytes than the file had, old bytes after a freeze, or zeroes past the end.
 A reader that got no processor time also held up another machine's save for 24 s.
 

@@ -1,5 +1,7 @@
 # W10: `SIGBUS` or `EINTR` when an append raced with a truncation
 
+**Found by** somebody whom the records do not name. It was a known bug already, and the first outside check of the promises showed it.
+
 **How it showed.** One machine appended to a file while another cut it back to 6,000 bytes. With short pauses, 5 of 3,953 loads of byte 5,999 got `SIGBUS`. Zeroing ranges made loads and copies fail within seconds.
 
 **Cause.** The appender's kernel goes by the old size, and will raise its size past the true end. First it waits for the last page, whose fill cannot be answered without showing zeroes ([resize-races.md](../resize-races.md)).

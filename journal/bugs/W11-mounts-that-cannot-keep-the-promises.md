@@ -1,5 +1,7 @@
 # W11: a node that could not see its callers gave wrong answers
 
+**Found by** somebody whom the records do not name. The guides had admitted it, and the first audit of the code counted it as a bug.
+
 **How it showed.** With each node in a process namespace of its own, one `rename` succeeded on two machines, and calls in a moved directory gave `ESTALE`.
 `larkfs status` from outside that namespace got `ECONNRESET`. Before Linux 6.6, shared mappings failed with nothing logged (B8).
 

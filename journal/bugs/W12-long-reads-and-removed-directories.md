@@ -1,5 +1,7 @@
 # W12: four differences from a local disk
 
+**Found by** somebody whom the records do not name. The guides had admitted these differences, and the first audit of the code counted them as bugs.
+
 ## One long `read` saw two versions: fixed, up to 8,192 pieces
 **How it showed.** One `pread` of 2 MiB showed a later write at its end without an earlier one at its start.
 

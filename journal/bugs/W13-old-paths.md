@@ -1,5 +1,7 @@
 # W13: `getcwd` gave the path from before a move
 
+**Found by** the second outside check of the promises. Other old paths were known bugs already, and the records do not say who found those.
+
 This entry also has the cases of W4 that concern names and owners.
 
 **How it showed.** Two machines each kept moving a directory in which a program of the other worked. After one machine's `rename` had returned, `getcwd` on the other gave the old path.

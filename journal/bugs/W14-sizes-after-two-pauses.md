@@ -1,5 +1,7 @@
 # W14: `lseek(SEEK_END)` gave a size near 2^63 after two pauses
 
+**Found by** the second outside check of the promises.
+
 **How it showed.** A node was paused again and again while another machine wrote its open files. Now and then `lseek` gave the inflated size.
 
 **Cause.** Before an answer about a size is written, the node checks that no lapse has come since it began to make it. It told lapses apart by the deadline that each had missed.

@@ -1,5 +1,7 @@
 # W15: `sendfile` gave zeroes during a clean stop
 
+**Found by** the third outside check of the promises.
+
 **How it showed.** One machine appended to a file and sent it, another truncated it, and the first one's node was stopped. In the first stop, a copy of 12,288 bytes succeeded with 1,036 zeroes that nobody had written.
 
 **Cause.** A stop begins by taking the mount off its directory, and the guard reached inodes through that directory. So it could no longer lower the kernel's size of a file.

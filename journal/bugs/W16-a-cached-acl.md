@@ -1,5 +1,7 @@
 # W16: `getxattr` gave an old ACL
 
+**Found by** the differential test.
+
 **How it showed.** In seed 120 of the differential test, one machine read a file's ACL by a name that it had not used before, and got the ACL from before another machine's change. A descriptor gave the old one too.
 
 **Cause.** The kernel keeps an ACL until it next checks a permission on that inode, or looks a known name up again. Reading an ACL needs no permission, so neither need happen first.

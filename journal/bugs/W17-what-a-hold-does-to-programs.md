@@ -1,5 +1,7 @@
 # W17: what a hold does to ordinary programs
 
+**Found by** a reviewer of the fix for L14.
+
 The guard traces programs while their node is away ([L14](L14-dirty-pages-of-a-paused-node.md)). This was found in the review of that.
 
 ## `EINTR` without a handler: fixed, but for a moment at a hold's end

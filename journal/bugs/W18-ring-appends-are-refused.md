@@ -1,5 +1,7 @@
 # W18: appends through io_uring are refused amid another machine's
 
+**Found by** the fourth outside check of the promises.
+
 **How it showed.** In [the fourth check of the promises](../promise-checks.md), about one in twenty appends through io_uring with `RWF_APPEND` gave `EAGAIN`, on healthy nodes that shared a log. Two machines that append without pause
 had 137 of 400 refused, at 555469e and at 93debf7. D45 says that calls wait and do not fail. No refused append landed, and appends with `O_APPEND` were never refused.
 

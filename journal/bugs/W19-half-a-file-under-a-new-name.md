@@ -1,5 +1,7 @@
 # W19: a part of a file gets a new name while its writer is away
 
+**Found by** the fourth outside check of the promises.
+
 **How it showed.** In [the fourth check of the promises](../promise-checks.md), at c70d9e9, one node had unsaved writes to a file when it was paused, cut off or killed. Another renamed or linked the file to a free name, which succeeded,
 and read only a part of it. D35 says that a file which is renamed into place is whole, whether it was closed first or not. No saved data is lost.
 

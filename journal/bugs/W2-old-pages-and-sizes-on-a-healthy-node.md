@@ -1,5 +1,7 @@
 # W2: old pages and sizes on a healthy node
 
+**Found by** the first audit of the code, in its part on the mount and the kernel.
+
 ## Mappings amid `ftruncate`
 **How it showed.** One program stored to a mapping and lengthened the file in a loop. Half of another program's loads were older than another machine's last `fsync`, for up to 0.76 s in a row.
 

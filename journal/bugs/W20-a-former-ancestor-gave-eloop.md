@@ -1,5 +1,7 @@
 # W20: A former ancestor, looked up below a directory, gave `ELOOP`
 
+**Found by** the test `moves_that_a_stopped_node_has_missed_are_found`, on an overloaded host. The records do not say who ran it.
+
 ## How it showed
 `moves_that_a_stopped_node_has_missed_are_found` failed once on a host with a load of over 300. A program held a directory open while its node was paused. Another machine moved that directory's parent
 elsewhere, and then its grandparent into it. Looking the former grandparent up in the held directory gave `ELOOP`.

@@ -1,5 +1,7 @@
 # W21: programs that only waited for a lock failed when their neighbour lost it
 
+**Found by** a reviewer who read the changes to the client and the manager, and aimed at them.
+
 **How it showed.** Several jobs of one machine used `( flock 9; work ) 9>lock`, as the manual of `flock` suggests. The machine was cut off for a few seconds, and another took the lock meanwhile.
 The jobs that had been *waiting* then got `EIO` from `flock`, and since that idiom checks nothing, they did their work with no lock at all, beside the former holder. Jobs that began afterwards failed at `9>lock`.
 A program that had an SQLite-style file open between two transactions could never use that descriptor again.

@@ -1,5 +1,7 @@
 # W22: a lock outlived the `close` that gave it up
 
+**Found by** the differential test, once its allowances had been narrowed (T3).
+
 **How it showed.** The differential test used to repeat any refused lock call for 10 s after a `close`. With that allowance narrowed to its sentence, which spoke of `flock` alone, seeds 60028 and 60033 failed:
 an open-file-description lock was still in another machine's way 3 ms after its `close` had returned. On a very busy host, 17 of 100 immediate tries were refused, for each kind of lock.
 

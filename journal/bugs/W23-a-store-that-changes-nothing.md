@@ -1,5 +1,7 @@
 # W23: a store that changes no byte leaves the file's times alone
 
+**Found by** the differential test.
+
 **How it showed.** In seed 60026 of the differential test ([T3](T3-the-differentials-allowances.md)). POSIX asks for a new `mtime` and `ctime` by the next `msync`.
 
 **Cause.** The kernel hands over whole pages, and only the bytes that differ from what the node had filled them with are written. With none, there is no change to stamp.

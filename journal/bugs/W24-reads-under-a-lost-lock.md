@@ -1,5 +1,7 @@
 # W24: the holder of a lost lock read other files with no error
 
+**Found by** the fifth outside check of the promises.
+
 **How it showed.** In [the fifth check of the promises](../promise-checks.md), at b05fa11, a transaction of LMDB on a paused node saw rows that did not agree with its own total.
 The same happens with no database. `flock --shared lock sh -c 'cat a; cat b'` gave the old `a` and the new `b`, and exited with 0, when its node was paused between the two and another machine changed both under that lock.
 D39 says that a read under a lock that was lost fails, and U8 that a pause never costs a right answer. No saved data is lost, since such a program can change nothing.

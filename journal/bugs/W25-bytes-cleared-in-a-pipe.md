@@ -1,5 +1,7 @@
 # W25: Appended bytes were cleared in a pipe by an earlier truncation
 
+**Found by** a run of `make test` on an overloaded host, in the scenario `zeroes.py`. The records do not say who ran it.
+
 **How it showed.** With no fault, on a very busy host, `nor_do_appends_and_truncations_from_all_sides_show_zeroes` in `zeroes.py` once had two calls of `sendfile` that gave zeroes.
 That run left no trace. The same load, with random threads kept from their cores and senders that leave their bytes in the pipe for 0.2 s, gave zeroes in one of 20 runs of 10 s, and that one was traced.
 

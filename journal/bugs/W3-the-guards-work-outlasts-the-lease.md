@@ -1,5 +1,7 @@
 # W3: the guard's work outlasted the lease
 
+**Found by** the first audit of the code, in its part on the mount and the kernel. The journal or the guides had already admitted a part of it.
+
 **How it showed.** On a paused node, a mapping of 10 GiB gave old bytes for 0.8 s after another node's `fsync`. A `sendfile` stopped at the old end of a file whose last page was dirty.
 With 1,000 such files, so did that of a clean file, for 9.5 s.
 

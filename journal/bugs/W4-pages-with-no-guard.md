@@ -1,5 +1,7 @@
 # W4: old pages when the guard cannot act
 
+**Found by** somebody whom the records do not name. The guides had admitted it, and the first outside check of the promises showed it.
+
 **How it showed.** With node and guard both stopped or both killed, a mapping and `sendfile` gave old bytes, seconds after another node's `fsync`. A machine that sleeps stops both.
 
 **Cause.** Only the guard drops the kernel's pages for a node that is away. Closing the last descriptor of `/dev/fuse` drops none.

@@ -1,5 +1,7 @@
 # W5: A node whose clock had stopped with it read stale bytes
 
+**Found by** the first audit of the code, in its part on the council and the boot.
+
 ## How it showed
 A hypervisor may stop a paused guest's clock. In the simulator such a node read old bytes for 1.7 s after it woke, a minute after another node's `fsync`.
 For the last 1.4 s its own map said that its lease had ended.

@@ -1,5 +1,7 @@
 # W6: Ordinary programs failed with no fault
 
+**Found by** the first audit of the code, in its part on real programs. The journal had already admitted the `ESTALE`, and the records do not say who found that.
+
 ## How it showed
 1. Users who shared a directory through a supplementary group created and removed one lock file. About 1 in 200 `open` calls with `O_CREAT` gave `ESTALE`.
 2. A job waited for `shot/done` and then ran `tar` on `shot`, which said "file changed as we read it".

@@ -1,5 +1,7 @@
 # W7: machines of one name that swapped addresses gave `lost`
 
+**Found by** the first audit of the code, in its part on operations.
+
 **How it showed.** After a power cut, three machines got the addresses of three that were still off. All had one host name. Status said `lost`, and reads gave `EIO`.
 
 **Cause.** The chair took any node with the address and name of one that was down for the same machine with another disk, and stopped waiting for the old one.

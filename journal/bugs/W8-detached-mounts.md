@@ -1,5 +1,7 @@
 # W8: after `umount -l`, open files gave wrong sizes
 
+**Found by** the first audit of the code, in its part on the mount and the kernel.
+
 **How it showed.** With the mount detached, `lseek(SEEK_END)` gave 10,000 for a file of 10 bytes, and a size near 2^63 after a pause. `sendfile` gave bytes past the end.
 The same happened if a directory above the mount was renamed, or another file system was mounted on top.
 

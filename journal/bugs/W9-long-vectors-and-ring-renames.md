@@ -1,5 +1,7 @@
 # W9: a short `writev` append was interleaved, and a `rename` through io_uring had two winners
 
+**Found by** the first audit of the code, in its parts on the mount and the kernel, and on writes and locks.
+
 **How it showed.** Two machines appended lines of 4,000 bytes, each with one `writev` of 400 parts, and most lines were mixed. Of 2,000 jobs that three machines claimed by `rename` through io_uring, 39 had two winners.
 
 **Cause.** A request holds 256 pages, and each part takes at least one, so the kernel sent such a line as two appends. And the node knew a `rename` only by the number of its system call, which a worker of io_uring does not show.
