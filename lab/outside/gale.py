@@ -803,6 +803,7 @@ class Gale(Storm):
 def main(cluster=Gale, report=report, roles="streams,registers,quiet,scenes,ranges", description=__doc__):
     parser = argparse.ArgumentParser(description=description, formatter_class=argparse.RawDescriptionHelpFormatter)
     add = parser.add_argument
+    # --defect is as in storm.py, which says why it is off and when to turn it on.
     add("--dir"), add("--out"), add("--recheck"), add("--defect", choices=["save"])
     add("--rig", default=os.path.dirname(os.path.abspath(__file__)) + "/../rig/rig")
     add("--schedule", default="none", choices=[name[4:] for name in dir(cluster) if name.startswith("run_")])

@@ -367,6 +367,8 @@ def limits():
         taken = next(n for n in range(999) if (last := outcome(os.setxattr, f"{here}/f", f"user.{n}", b"v" * 1024)) != "ok")
         check("D43 128 KiB of attributes", 120 <= taken <= 128 and len(os.listxattr(f"{there}/f")) == taken, f"{taken} {last}")
         Path(here, "g").write_bytes(b"g")
+        # LINKS=1 checks the limit on links, which held (journal/promise-checks.md); no other gain was measured. It is
+        # off because it makes 65,010 calls. Turn it on after a change to link counts.
         found = common.each(lambda n: outcome(os.link, f"{c.mounts[n % 5]}/g", f"{c.mounts[n % 5]}/l{n}"), range(65_010), 20) if os.environ.get("LINKS") else None
         if found:
             check("D43 65,000 links", found.count("ok") == 64_999 and set(found) == {"ok", "EMLINK"} and os.stat(f"{there}/g").st_nlink == 65_000, set(found))

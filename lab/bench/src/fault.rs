@@ -10,6 +10,9 @@ use crate::{Error, Result, units};
 #[derive(Clone, Debug, Default, clap::Args)]
 #[group(id = "fault")]
 pub struct Options {
+    // A fault shows what a death costs, and gains nothing itself. It is off because the benchmark runs on
+    // anybody's mounts, and must not kill anything unasked. Turn it on for a cluster of your own. See
+    // journal/realistic-peak.md.
     /// The second at which to run --fault-command
     #[arg(long, value_name = "SECONDS", value_parser = units::seconds, requires = "fault_command")]
     pub fault_at: Option<Duration>,

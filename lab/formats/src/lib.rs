@@ -21,6 +21,8 @@ pub use definitions::{Definition, disk_definitions, wire_definitions};
 /// The contents of a file in `recorded/`. If asked to, this first makes a missing one. It never replaces one.
 pub fn recorded(name: &str, make: impl FnOnce() -> Vec<u8>) -> Vec<u8> {
     let path = workspace().join("lab/formats/recorded").join(name);
+    // It is off so that a missing record fails the test, and has no gain to measure. Turn it on for one run,
+    // after changing a format on purpose. See journal/pinned-formats.md.
     if !path.exists() && env::var_os("LARKFS_RECORD_FORMATS").is_some() {
         fs::write(&path, make()).expect("the record is written");
     }

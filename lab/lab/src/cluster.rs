@@ -27,6 +27,9 @@ pub struct Up {
     /// A new or empty directory for the disks, logs and mounts
     #[arg(long)]
     dir: PathBuf,
+    // It allows cuts and capped links, a gain that was not measured. It is off because it needs root, and
+    // took 16.2 s to set up for 1,000 nodes. Turn it on for faults of links, and for benchmarks. See
+    // journal/lab.md.
     /// Give each node a network namespace and a link of this rate: 200mbit, 1gbit, uncapped... (needs root)
     #[arg(long, value_parser = parse_link)]
     link: Option<Link>,

@@ -43,6 +43,8 @@ pub struct Differential {
     /// Run the steps of a trace that a failure kept, instead of a seed's
     #[arg(long, value_name = "TRACE", conflicts_with_all = ["seed", "runs", "calls", "longest_idle", "gap_rate", "pause_rate"])]
     replay: Option<PathBuf>,
+    // It shortens a failing trace, by an amount that was not measured. It is off because it runs the trace
+    // again and again. Turn it on to trace a failure. journal/differential.md mentions it.
     /// Then spend up to this long on removing the steps that the failure does not need
     #[arg(long, value_name = "SECONDS", requires = "replay")]
     shrink: Option<u64>,

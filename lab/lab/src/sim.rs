@@ -29,30 +29,43 @@ pub struct Sim {
     /// Begin with this many nodes, instead of each seed's own 5 to 9
     #[arg(long, value_parser = clap::value_parser!(u8).range(3..))]
     nodes: Option<u8>,
+    // The switches from here to `fuzz` each aim a run at one kind of trouble. They are off so that a seed
+    // alone keeps its history, and because several exclude one another. Turn one on after a change to what it
+    // strikes, and all in turn for a long sweep (journal/checking.md). Their gain is the bugs that they find,
+    // and no rate was measured unless one is given. This one found B1, in journal/bugs, and needs six zones
+    // or more.
     /// Put them in this many zones, and at the end take a whole zone down instead of two nodes
     #[arg(long, default_value_t = 0)]
     zones: usize,
+    // With `--heavy`, 13 of 200 such seeds showed journal/bugs/B4-repair-never-ended.md.
     /// Skip the seeds whose disks are roomy
     #[arg(long)]
     cramped: bool,
+    // With `--cramped`, about one seed in eighty had a save of over 5 s (journal/overfull-disks.md).
     /// Strike once, late and for this long, and hold the other nodes' calls to 5 s
     #[arg(long, value_name = "SECONDS", conflicts_with = "faults")]
     lone_fault: Option<u64>,
+    // It tests journal/sick-machines.md, and found H18 together with `--stragglers`.
     /// Make the lone fault a sick machine, or else add one to each seed's faults
     #[arg(long, conflicts_with = "faults")]
     sick: bool,
+    // On three nodes, it found a bug in 4 seeds of 600 (journal/old-disks.md).
     /// Hold up one message in 500 for up to this long, and all behind it on its connection
     #[arg(long, value_name = "MILLISECONDS", conflicts_with = "lone_fault")]
     stragglers: Option<u64>,
+    // It found a replica that never had room for its snapshot (journal/overfull-disks.md).
     /// Add a user who overwrites files of very many pieces, and lists files with very many attributes
     #[arg(long, conflicts_with = "fuzz")]
     heavy: bool,
+    // It caught a planted bug in 17 of 24 seeds (journal/bugs/L16-drain-and-forget.md).
     /// Drain a node amid the faults, and wipe its disk as soon as the drain is over
     #[arg(long, conflicts_with_all = ["fuzz", "lone_fault"])]
     retire: bool,
+    // Two of its first 600 seeds lost a file (journal/disasters.md).
     /// Back the machines up in turn amid the faults. Then restore several at once, or lose the council, and run accept-loss
     #[arg(long, conflicts_with_all = ["fuzz", "lone_fault", "cramped", "heavy"])]
     disaster: bool,
+    // It judges no answers. 1,000 seeds found nothing (journal/model.md), and a later one found a panic.
     /// Mangle messages, and check only that no node panics
     #[arg(long)]
     fuzz: bool,

@@ -32,6 +32,8 @@ impl FormatTime for Stamp {
 pub(crate) fn start_if_asked() {
     static STARTED: Once = Once::new();
     STARTED.call_once(|| {
+        // Logs are off because they would bury the verdicts of many seeds. Turn them on to trace one. Their
+        // gain and cost were not measured, and no journal entry covers them.
         let Ok(filter) = std::env::var("LARKFS_LOG") else { return };
         let filter: Targets = filter.parse().expect("LARKFS_LOG is a level, or target=level,...");
         let lines = tracing_subscriber::fmt::layer().with_timer(Stamp).with_ansi(false).with_test_writer();

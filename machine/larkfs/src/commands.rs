@@ -26,6 +26,9 @@ pub enum Command {
     /// Exits with 0 if all is well, 1 if it works but needs attention, 2 if it does not, and 3 if
     /// the node cannot be asked.
     Status {
+        // It adds slow nodes and rates, a gain that was not measured. It is off because it connects to every
+        // node: by reasoning, polling it on each of 1,000 would open a million connections. Turn it on for a
+        // script that runs on one machine. See journal/operations.md.
         /// With --json, also ask every node, as the plain report does: adds slow nodes and rates.
         #[arg(long)]
         survey: bool,
@@ -52,6 +55,9 @@ pub enum Command {
     },
     /// Pull a file, or all below a directory, into this node's cache.
     Warm {
+        // It spares every node its first fetch of the file. That gain was not measured, and no journal entry
+        // covers it. It is off because it takes room in every cache and traffic on every link. Turn it on for
+        // a pack that most machines are about to load.
         /// Into the cache of every node.
         #[arg(long)]
         all: bool,
@@ -98,6 +104,9 @@ pub enum Command {
         /// up with an empty disk need not be named.
         #[arg(long, value_name = "NODE", value_delimiter = ',')]
         gone: Vec<String>,
+        // It lets the cluster carry on after a loss, so there is no gain to measure. It is off, and `gone` is
+        // empty, because data that is given up may be on a disk that could still return. Give them once the
+        // disks are known to be gone for good. See journal/lost-data.md.
         /// Accept the loss. Without this, nothing is changed.
         #[arg(long)]
         yes: bool,

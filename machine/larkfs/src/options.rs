@@ -34,6 +34,9 @@ pub struct NodeOptions {
     /// Where the file system appears.
     #[arg(long, env = "LARKFS_MOUNT", value_name = "DIR")]
     pub mount: PathBuf,
+    // It founds the cluster, so there is no gain to measure. It is off because a machine whose disk had been
+    // replaced would found a second, empty cluster. Turn it on once, on the very first machine. See
+    // journal/bugs/S3-a-seed-keeps-members-down.md.
     /// Found a cluster, unless the data directory already belongs to one.
     #[arg(long, env = "LARKFS_NEW", group = "entry")]
     pub new: bool,
@@ -47,9 +50,17 @@ pub struct NodeOptions {
     /// The most memory to use for cached data, such as 256MiB [default: 1/32 of memory, up to 1GiB]
     #[arg(long, env = "LARKFS_CACHE", value_name = "SIZE", value_parser = units::parse_size)]
     pub cache: Option<u64>,
+    // With six or more zones of similar size, a whole zone can go down and all data stays readable, as it did
+    // with 18 nodes in 6 zones (journal/checking.md). The gain in availability was not measured otherwise. It
+    // is off because only the operator knows which machines fail together. Set it where they share a switch
+    // or a circuit. See journal/placement.md.
     /// Nodes that may fail together, such as those on one switch, share a zone.
     #[arg(long, env = "LARKFS_ZONE", value_name = "NAME")]
     pub zone: Option<String>,
+    // It gives a dashboard, and metrics to alert on. That gain was not measured. It is off because it has no
+    // login and no encryption, and shows machines' names, sizes and traffic (docs/security.md). Turn it on
+    // for monitoring, on 127.0.0.1 or behind a proxy. journal/operations.md says how the dashboard gets its
+    // figures; no entry covers the default.
     /// Serve a read-only dashboard at / and Prometheus metrics at /metrics, to anybody.
     #[arg(long, env = "LARKFS_HTTP", value_name = "IP:PORT")]
     pub http: Option<SocketAddr>,
@@ -59,6 +70,10 @@ pub struct NodeOptions {
     /// How long a node may be away before its data is rebuilt elsewhere. Give all nodes the same [default: 300]
     #[arg(long, env = "LARKFS_LOST_AFTER", value_name = "SECONDS", value_parser = units::parse_seconds)]
     pub lost_after: Option<Duration>,
+    // It caps background traffic: with 10MB, a rebuilding node received 10.1 and 10.8 MB/s
+    // (journal/operations.md). What users gain by that was not measured. It is off because that work yields
+    // to users anyway, and a cap can only prolong a repair. Set it if the network must be kept free for other
+    // traffic.
     /// The most that this node fetches in a second for repair, scrubbing and cleaning, such as 20MiB
     /// [default: no cap; it yields to users]
     #[arg(long, env = "LARKFS_BACKGROUND_RATE", value_name = "SIZE", value_parser = units::parse_size)]
@@ -72,6 +87,10 @@ pub struct NodeOptions {
     #[arg(long, env = "LARKFS_BOOT_WAIT", value_name = "SECONDS", value_parser = units::parse_seconds)]
     #[arg(default_value = "30")]
     pub boot_wait: Duration,
+    // It lets a node mount where it would otherwise refuse to. No gain in speed was measured. It is off
+    // because such a node gives wrong answers and can lose writes: before nodes refused, 63 of 300 raced
+    // renames had two winners. Turn it on only for trials, and for tests without root. See
+    // journal/bugs/W11-mounts-that-cannot-keep-the-promises.md, and L24 and L27 beside it.
     /// Mount without root or before Linux 6.6, and serve programs outside the node's process namespace. Some calls may
     /// then give wrong answers, such as one `rename` that succeeds on two machines. It is for trials, not for real data
     #[arg(long, env = "LARKFS_RISK_WRONG_ANSWERS")]

@@ -18,6 +18,9 @@ pub struct Settings {
     pub entry: Entry,
     /// For people to know the node by. It need not be unique.
     pub name: String,
+    // Off by default, since only the operator knows the zones. Set it where machines share a switch or a
+    // circuit: 18 nodes in 6 zones read everything with a zone down (journal/checking.md), and no other gain
+    // was measured. See journal/placement.md.
     /// Nodes of one zone may fail together.
     pub zone: Option<String>,
     pub lodging: Lodging,

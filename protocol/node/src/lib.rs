@@ -39,6 +39,8 @@ pub struct Config {
     pub cache_bytes: usize,
     /// How long the scrub takes to read all that the node stores.
     pub scrub_period: Duration,
+    // Off by default, since that work yields to users anyway. Set it to keep the network free for other
+    // traffic. A cap of 10 MB/s gave 10.1 and 10.8; what users gain was not measured (journal/operations.md).
     /// Bytes a second that this node may move for repair, scrubbing and cleaning.
     pub background_rate: Option<NonZeroU64>,
 }

@@ -19,6 +19,7 @@ pub struct Options {
     pub pack_size: u64,
     #[arg(long, default_value_t = 16, value_parser = clap::value_parser!(u32).range(1..))]
     pub files_per_pack: u32,
+    // Off for the same reason as the fault in fault.rs, and to be used in the same way.
     /// A shell command to run between publishing and loading, such as one that kills a node not listed
     #[arg(long, value_name = "COMMAND")]
     pub fault_command: Option<String>,

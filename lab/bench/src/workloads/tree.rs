@@ -29,6 +29,8 @@ const BUILDERS: usize = 8;
 pub struct Options {
     #[arg(long, default_value_t = 5000)]
     pub files: usize,
+    // It counts what a pass sends, and gains nothing itself. It is off because the command depends on the
+    // file system. Give it to see whether a repeated walk asks anybody, as journal/small-files.md did.
     /// A shell command that prints a running count, such as of packets sent, for the mount in $1.
     /// Its rise is reported for each pass, and for an idle time as long as the last
     #[arg(long, value_name = "COMMAND")]

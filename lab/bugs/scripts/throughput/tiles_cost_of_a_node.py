@@ -9,6 +9,8 @@ import argparse, json, mmap, os, random, subprocess, sys, tempfile, time
 parser = argparse.ArgumentParser(description=__doc__)
 parser.add_argument("--nodes", type=int, default=24)
 parser.add_argument("--link", default="50mbit")
+# It shows the form of the bug that is still open, and has no gain to measure. It is off because that form must fail.
+# `make test` turns it on, and expects that. See journal/bugs/B6-tiles-and-a-lost-node.md.
 parser.add_argument("--cold", action="store_true")
 options = parser.parse_args()
 N, VICTIM, FILE, TILE, THREADS, LAG_MAX = options.nodes, 3, 32 << 20, 64 << 10, 4, 16

@@ -33,6 +33,8 @@ const RECORD_LOCKS: &str = "record --locks=true";
 pub struct Local {
     #[arg(long, default_value_t = 6, value_parser = clap::value_parser!(u16).range(3..))]
     nodes: u16,
+    // It checks the loss of a zone, a gain that was not measured. It is off because that takes a large
+    // cluster, such as 18 nodes in 6 zones. Turn it on after a change to placement. See journal/checking.md.
     /// Put the nodes in this many zones. At the end, a whole zone then goes down instead of two nodes
     #[arg(long, default_value_t = 0)]
     zones: usize,
@@ -51,9 +53,16 @@ pub struct Local {
     /// Each node's disk space
     #[arg(long, default_value = "512MiB")]
     capacity: String,
+    // It lets the drills run on disks that fill, a gain that was not measured. It is off because it excuses
+    // any `ENOSPC` of a write (journal/bugs/T1-the-simulators-excuses.md). Turn it on with a small
+    // `--capacity`.
     /// Accept "no space" as an answer, for disks that are meant to fill
     #[arg(long)]
     may_fill: bool,
+    // This switch and the next two check the promised waits, and have caught a read of 6.46 s. The limits are
+    // off because a busy host breaks them by itself, and `at_leader` because it spares every other node.
+    // `make test-stalls` turns them on: run it on a quiet host after a change to failover. See
+    // journal/quiet-host-stalls.md.
     /// Fail if a fault of one node holds a call on another for longer. Only for a host with cores to spare
     #[arg(long)]
     stall_seconds: Option<f64>,

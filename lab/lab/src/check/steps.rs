@@ -54,6 +54,7 @@ pub enum Step {
         /// Nodes that were paused or cut off, and may therefore have lost locks
         #[arg(long, value_delimiter = ',')]
         absent: Vec<usize>,
+        // The same switch as in local.rs, which says why it is off and when to turn it on.
         /// Accept "no space" as an answer
         #[arg(long)]
         may_fill: bool,

@@ -26,6 +26,9 @@ use rustix::net::{
 use crate::mappings::DeviceNumber;
 use crate::wire::Device;
 
+// With it, systemd restarts a reserve that is killed too. That gain was not measured. It is unset by default
+// because it needs the package's socket unit, and the package's service sets it. Set it in any other unit
+// that runs a node beside that socket. See journal/bugs/W4-pages-with-no-guard.md.
 /// The variable in which the service names the socket.
 const SOCKET_VARIABLE: &str = "LARKFS_RESERVE_GUARD";
 

@@ -40,6 +40,8 @@ pub struct Apart {
     /// A part that may die during the run. The first of them makes the directory of the pack that everybody loads
     #[arg(long)]
     victim_part: Vec<usize>,
+    // With `check_ledger`, it checks the saves of a machine that lost power, a gain that was not measured. It
+    // is off because only a victim needs it, so turn it on there. See journal/studio.md.
     /// A file on a local disk, in which this part records each save that is confirmed
     #[arg(long, requires = "part")]
     ledger: Option<PathBuf>,

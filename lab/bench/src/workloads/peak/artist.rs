@@ -13,6 +13,9 @@ use crate::{Result, units};
 /// Options that change when and how artists save.
 #[derive(Clone, Copy, Debug, clap::Args)]
 pub struct Habits {
+    // These switches gain nothing themselves: each measures one way of saving. They are off because the
+    // default is the mix of real programs (journal/realistic-peak.md). Turn one on to look for a cliff, as
+    // journal/saves.md did: small sections in place had a p99 of 548 and 457 ms, against 165 and 167.
     /// Writers rest for a random time of up to so many seconds after each save
     #[arg(long, value_parser = units::seconds)]
     pub rest: Option<Duration>,

@@ -42,6 +42,9 @@ const LOAD_SCENE: &str = "load a scene";
 
 #[derive(Clone, Debug, clap::Args)]
 pub struct Options {
+    // It gives figures that compare with earlier ones, so turn it on for that. It is off because it flatters:
+    // with `--shared-setup`, the p99 of saves was 1.7 to 1.9 times wire time, against 5.4 to 6.3 by default
+    // (journal/realistic-peak.md).
     /// The peak of larkfs 0.1: all calls are of 1 MiB, saves end with fsync, writers make their own directories, nobody
     /// reads a scene, and a reader stops when it has loaded every pack
     #[arg(long)]
@@ -58,6 +61,9 @@ pub struct Options {
     /// The size of a pack, whatever the scale
     #[arg(long, value_parser = units::bytes)]
     pub pack_size: Option<u64>,
+    // This switch and the next measure harder cases, and gain nothing themselves. They are off to keep the
+    // workload's shape. Turn them on to see what a remote manager costs (journal/first-writer.md), or a
+    // writer's own reads (journal/saves.md).
     /// With --plain too, the first mount makes the writers' directories, as a pipeline would, and not each its own
     #[arg(long)]
     pub shared_setup: bool,

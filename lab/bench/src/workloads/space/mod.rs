@@ -39,6 +39,8 @@ pub struct Steady {
     /// How many of the mounts write, counted from the last. By default, half
     #[arg(long, value_parser = clap::value_parser!(u16).range(1..))]
     pub writers: Option<u16>,
+    // It gains nothing itself, and is off because the run would not end alone. `scripts/bench-space` turns it
+    // on for the cases that need it. No journal entry names it.
     /// Afterwards go on at this many bytes a second in all, until standard input is closed. That keeps the
     /// cleaner at work behind another benchmark, or through a fault
     #[arg(long, value_parser = units::bytes)]
