@@ -97,6 +97,7 @@ The *first audit of the code* is the [hostile reading of `d214d2e`](../open-bugs
 - [W23](W23-a-store-that-changes-nothing.md): A store that changes no byte leaves the file's times alone.
 - [W24](W24-reads-under-a-lost-lock.md): The holder of a lost lock read other files with no error.
 - [W25](W25-bytes-cleared-in-a-pipe.md): Appended bytes were cleared in a pipe by an earlier truncation.
+- [W26](W26-a-late-lock-hid-old-files.md): A lock that was granted as its lease ended hid files that nobody had changed.
 
 ## Other promises
 - [B1](B1-status-better-than-the-truth.md): Status said better than the truth.

@@ -33,8 +33,7 @@ impl Session {
         };
         let (locker, opener_birth) = (lock.pid, opened.birth.get().filter(|_| !is_of_process));
         // The next holder's map will show at least that the lease is ending.
-        let map = self.0.view.map();
-        let stamp = if map.is_ending(lease) || map.has_ended(lease) { lease.epoch } else { map.version };
+        let stamp = self.0.view.last_version_with(lease);
         let holder = Holder {
             ino: file.ino,
             is_of_process,

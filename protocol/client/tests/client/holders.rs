@@ -8,6 +8,7 @@ use larkfs_base::{Bytes, Ino, MIB};
 use larkfs_client::{
     Access, Error, Handle, Kind, Lock, LockFamily, LockOwner, Place, Refusal, SetAttr, XattrMode,
 };
+use larkfs_map::Petition;
 use larkfs_world::World;
 
 use crate::cluster::{LEASE_ENDS, Workstation, cluster, new, noise, open};
@@ -425,6 +426,41 @@ fn the_holder_of_a_lost_lock_is_shown_nothing_that_has_changed_since_and_all_els
         world.run_for(Duration::from_secs(1));
         assert_eq!(ws[4].run(looks(HOLDER, work, b"moved", data)), [Ok(()); 8]);
     }
+}
+
+#[test]
+fn a_lock_that_is_granted_as_its_lease_ends_hides_no_file_that_was_made_before_it() {
+    let (world, ws) = cluster(18, 5);
+    // The end of another node's lease gives the files a stamp that is later than the start of the holder's.
+    let view = ws[4].node.view();
+    let lease = view.lease().unwrap().id;
+    let other = ws[3].node.view().lease().unwrap().id;
+    let end = |lease| {
+        let view = ws[0].node.view().clone();
+        ws[0].run(async move |_| view.petition(&Petition::EndLease(lease)).await).unwrap()
+    };
+    end(other);
+    world.run_for(LEASE_ENDS);
+    let [lock_file, tool, data] = ["lock", "tool", "data"].map(|name| ws[0].save(ROOT, name, "old".into()));
+    let locked = ws[4].open(lock_file, Access::Write);
+    end(lease);
+    while !view.map().is_ending(lease) {
+        world.run_for(Duration::from_millis(1));
+    }
+    ws[4].run(async move |fs| fs.by(HOLDER).lock(locked, WHOLE, false).await).unwrap();
+    assert_eq!(view.lease().map(|it| it.id), Some(lease));
+    world.isolate(&ws[4].computer);
+    let (next, handle) = (ws[1].open(lock_file, Access::Write), ws[1].open(data, Access::Write));
+    ws[1].run(async move |fs| {
+        fs.lock(next, WHOLE, true).await.unwrap();
+        fs.write_and_save(handle, Place::At(0), "new".into(), Default::default()).await.unwrap();
+    });
+    world.heal();
+    world.run_for(LEASE_ENDS);
+    let look = |ino| {
+        ws[4].run(async move |fs| fs.by(HOLDER).check_attributes(&fs.getattr(ino).await.unwrap().attr).await)
+    };
+    assert_eq!([tool, data].map(look), [Ok(()), LOST]);
 }
 
 #[test]
