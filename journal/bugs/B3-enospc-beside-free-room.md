@@ -91,3 +91,9 @@ That took only a disk that was larger than the rest, or that had been off while 
 - In eight seeds, five simulated nodes were filled straight after a power cut. All took 108% of what `df` had offered before, with either form of the wait. With none, four took under 91%.
 - The cost (measured there): if one node restarts and fills the cluster within seconds, its slowest save takes 5 to 8 s. With no wait it took 2 s, and 6% less was saved. A node whose shards have unreadable files still waits the whole 30 s.
 - Both tests of the fix fail without it. Only read: to ask again gives up no last copy, since the shard answers by the same rules as in a full sweep, and what it calls dead becomes a remnant that can be taken back.
+
+**Review of the shorter wait.** A tester killed five real nodes that had remnants, started them again, and filled them at once. `df` had offered 100 MiB. They took 106, and 103 with no restart.
+On the full cluster, a node that had just restarted gave `ENOSPC` after 2 s. Every file read back right.
+- A save waits only for its own node's sweep. When two nodes came back 14 s after the others had mounted, saves were refused after 94 and 95 MiB, and 7 and 9 more fitted 25 s later. With lags of 5 and 10 s, all the room was filled at once.
+  By reasoning, the fixed wait of 30 s would have covered that lag, but not a longer one.
+- For under a second after the whole cluster had started, `df` showed it as empty.

@@ -274,3 +274,7 @@ No test was tried for a machine that is rolled back with its memory, since the s
 - If unsalvaged segments are left out of `is_final`, both tests that demand the wait fail. `but_files_that_no_machine_has_are_named_at_once` guards the other side, and passes either way.
 - On real nodes, `council_gone.py`, `lost_shards.py`, `drained_replicas.py`, both cases with twelve machines, and `operations/loss.rs` each passed once.
 - The two cures of the review before were read, and no fault was found.
+
+A tester then tried the fix of that note on 14 real nodes, and found no fault. Three were given up with `--gone`, files were named as lost, and the three came back. Then all three were switched off in one run,
+and in another one was off and two had empty disks. `accept-loss --yes` called four files unavailable and none lost, and all 42 read right once the machines were back.
+Rot was not tried, and nor was a build without the fix, so these runs may not have met the old note.

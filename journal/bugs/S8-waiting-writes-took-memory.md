@@ -46,6 +46,15 @@ Both runs were of a build that asked for 256 pages, since the test shows nothing
 When the node was killed, that thread kept its descriptors open, and so the mount alive. It now has no descriptors, so the mount is aborted and the wait ends. The test is `security/killed_while_fetching.py`, which fails without the fix.
 It costs a second short-lived thread for each fetch. The other readings of a caller's memory, as of a `writev`'s record, are unchanged. By the code they can meet the same wait, if a page of such a mapping is missing just then. That was not tried.
 
+## Review of those two fixes
+A tester filled the share on real nodes that could not raise the limit on pages, and paused the rest of the cluster for 2 to 10 s. 810 records of 300 to 1,024 parts were appended meanwhile and afterwards:
+through a shared descriptor, with `RWF_APPEND`, with `O_SYNC`, and from three machines. Each had its full count, and was in its file once and whole.
+While a fetch waited for a page of its own mount, the node missed none of 40 `SIGHUP`s, kept its data directory locked, and ended after `SIGTERM` and after `SIGKILL`. When the cluster came back instead, the write was right.
+
+Two hangs were found at `561b9b56`. Both take a mapping with `MADV_RANDOM`, since the wait for a page that is read ahead can be killed.
+- **The reading of a `writev`'s record kept a killed node from ending,** in three runs of three. That takes a kernel that splits the call.
+- **A node that replaced itself during such a fetch hung,** in two runs of two, after `accept-loss` had founded the council anew. `exec` waits for all other threads before it closes the mount's descriptor. `SIGKILL` ended that node.
+
 ## What is left
 - **`sendfile`, `splice`, AIO and io_uring** (`writes_beyond_a_share.py sendfile`). Their bytes are in a pipe, or at an address that no waiting call shows. To have the guard repeat a `sendfile`, or to put the bytes on the disk, was not tried.
 - **32-bit programs, programs that the node may not look at, and the later parts of an append whose descriptor is not at the end.** Not tried.

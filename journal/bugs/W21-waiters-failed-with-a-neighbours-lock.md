@@ -94,6 +94,13 @@ It harmed no data: the killed node's mount failed at once, another machine saved
 Only read: nothing else on either thread logs, or uses a descriptor that it has not opened. `close_range` is older than Linux 6.6, and the package's service filters no calls and drops no capabilities.
 One program with 1,024 descriptors of a locked file can use up the copies, which the table below has.
 
+## Review of the blocked signals
+A tester found no fault. A real node went through six restarts, by `SIGKILL`, `SIGTERM` and `SIGINT`, each with one more holder and four more bystanders, so that it had 480 copies in the end.
+Each of its threads was offered `SIGHUP`, running and stopped, and none of 254 was missed. Guards were killed and replaced, and no copy was seen in their tables or in the node's shared one.
+All 24 bystanders could then make a directory, none of the six holders could, and the copies went when those had ended.
+
+The package's units filter no system calls and drop no capabilities, so they allow `close_range`, `pidfd_getfd`, `kcmp`, `process_vm_readv` and `ptrace`. That was read, and `make test-package` passed at `561b9b56`.
+
 ## What is left
 | Form | |
 |---|---|
