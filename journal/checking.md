@@ -1043,9 +1043,11 @@ Verdict: sound. Each needs the option or its code. The drills and the differenti
 - L27 and W18: `outside/unseen_lengthening.py` and `outside/unseen_write_after_a_truncation.py` are unchanged, and are now marked as fixed.
   **Verdict:** stricter. Both fail without the fix, and must now pass.
 - L8: `writes/mixed_appends.py` has gained a third shape, and its other two take the same steps as before. `a_size_that_an_answer_has_replaced_counts_until_the_kernel_is_known_to_have_taken_that` no longer gives its file a writer.
-  **Verdict:** awaited.
+  **Verdict:** stricter. The first two shapes make the same calls, with the same count and judgement; only the order of their two opens has changed. The unit test keeps its assertions, and the rule no longer looks at writers.
+  With the fix taken out, it and the third shape both fail.
 - W21: `strangers_to_a_lost_lock.py sent_after_a_restart` was marked `open`, and is now `fixed`.
   **Verdict:** stricter. Its steps and its judgement are unchanged, and it must now pass. It and the new cases of that script for W21, W24 and L24 that are marked `fixed` passed 11 runs of 11 on busy cores.
   `forgotten_by_a_new_run` now refuses to run outside the runner's namespaces, where it would hide the machine's own `/run`.
 - T3: the differential test no longer takes a `utimensat` that keeps both times for a sight of its path's last name, since Linux does not look at that path. Seed 90026 showed the error. Every other call counts as before.
-  **Verdict:** awaited.
+  **Verdict:** sound, and as strict as the promise, which is about names that a machine has seen. Such a call succeeds even on a path that does not exist, so it shows the node nothing.
+  Its answer is still compared, and a directory's times may still lag by one second at most.

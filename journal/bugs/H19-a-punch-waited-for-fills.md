@@ -17,3 +17,13 @@ The slowest punches of the three loads then took 0.05 s, 0.4 s and 16 s. The las
 ## What is left
 *Not tried.* Waiting fills can still take all the kernel's room, if 128 of them lie at the ends of unfinished punches, or if `max_background` has been lowered.
 `kernel/punch_behind_waiting_fills.py` lowers it to one. We keep L31's fix, since the bug that it cures lost confirmed saves.
+
+## Review of the narrower gaps
+The fix stays. On real nodes, another machine made 2,478 saves into the start, middle and end of fresh holes of five pages or more, beside stores to the same pages, and none was damaged.
+With twenty readers and a writer elsewhere, the programs ended in 12 runs of 12. With the whole range as a gap again, they were still stuck after 15 s in 5 of 6. `only_the_ends_of_a_hole_are_gaps` passes either way, since it checks only how the ends are computed.
+
+The reviewer found three faults beside it, at `561b9b5`:
+- A store into a hole that the mapping already showed was lost if the punch had not yet returned, although `msync` succeeded. That befell a quarter to two thirds of such stores, with or without this fix.
+  The fix has widened one form: after another machine's write had shown in a middle page, 61 of 1,423 stores were lost, against 1 of 686.
+- A wide punch did not return for as long as twenty programs kept reading the mapping, even with whole pages and no other writer. With four readers it took 0.02 s.
+- A lengthening by several pages also clears its new last page, which [L31](L31-a-lengthening-cleared-another-machines-write.md)'s gap did not cover. Behind a delayed fill, another machine's save there became zeroes in 12 rounds of 12.

@@ -76,3 +76,6 @@ All three stay, and the test of each fails without it. On real nodes, a live pro
 - If the other writer exited or unmapped the file, and was not killed, even an `ftruncate` cost no store.
 - A reader's `close`, a later opener's `close` and a stranger's unlock succeeded. The unlock of another file failed for a program that had had the mapped file open for reading, which is a false error of [L30](L30-an-unlock-hid-dropped-changes.md).
 - SQLite in WAL mode kept every confirmed commit through such a pause and kill, with and without a writer on another machine. LMDB was not run.
+
+A second reviewer tried to make the node's own changes hide another machine's save. A live program first wrote, stored, synced, allocated, punched, truncated or set times, on files of 64 bytes, 4 KiB and 64 KiB.
+Another program then stored, and was killed in a pause, while a second machine saved the same bytes again. Its store landed on none of the 30 files, and each `close` of the live program failed.

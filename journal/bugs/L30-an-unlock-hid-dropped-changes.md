@@ -52,3 +52,8 @@ Writes that were dropped for want of room before an unlock are reported by their
 - *Tried twice, and failed.* A stranger's unlocks fail while an orphan's mapping goes on losing stores (`outside/strangers_unlock_on_a_full_cluster.py spared`). Each cure made some true loss silent.
 - *Not tried.* If the opener lives, a holder that has been sent its descriptor is told only if it still has that descriptor as it unlocks, or has had a page filled. What its children have is not looked at.
   All four unlocks of `outside/descriptor_sent_under_a_lock.py opener_lives` succeed with their byte lost, with or without the search. Failing every holder's unlock would cure it, and would bring the false error to all such mappings.
+
+## Review of the last heir's error
+The fix stays, and after the undoing the scripts for heirs, orphans and sent descriptors pass. But at `561b9b5` it did not cover stores that are *kept* on a full cluster until their handle is released.
+A single program locked one file, mapped another and closed its descriptor, stored, unmapped it and unlocked. The unlock succeeded and the byte was never saved, in 8 tries of 8 with the opener or its child as the mapping's last user.
+With the mapping still in place, the unlock gave `ENOSPC`. An orphan's unlock also succeeded while the opener lived and kept the mapping, and its byte was saved only once there was room.
