@@ -46,14 +46,22 @@ An orphan that was the last to have the mapping stored to it on a full cluster, 
 **Fix.** If a handle has lost stores after its opener's process had ended, its release notes the loss on every lock that was held then.
 Test: the fourth heir of `outside/strangers_unlock_on_a_full_cluster.py`. **Cost** (reasoned). A stranger's false error now also comes if the mapping has gone by the time of its unlock.
 
+## Review of the last heir's error
+The fix stays, and after the undoing the scripts for heirs, orphans and sent descriptors pass. But at `561b9b5` it did not cover stores that are *kept* on a full cluster until their handle is released.
+A single program locked one file, mapped another and closed its descriptor, stored, unmapped it and unlocked. The unlock succeeded and the byte was never saved, in 8 tries of 8 with the opener or its child as the mapping's last user.
+With the mapping still in place, the unlock gave `ENOSPC`. An orphan's unlock also succeeded while the opener lived and kept the mapping, and its byte was saved only once there was room.
+
+## A mapping that had gone before the unlock
+In the plain form that the review found, the stores waited for room until their handle was released, and were dropped after that, when nothing showed any longer whose they were.
+
+**Fix.** The locks of all who may have mapped the file are marked while its handles can still be looked at: as stores are dropped, and as a handle is released whose file's stores have found no room.
+That replaces the mark on the last heir's handle. Test: `outside/unmapped_before_the_unlock.py`, which fails without it.
+**Cost** (reasoned). If the opener has ended by that release, as after an `exit`, the next unlock of every lock that the machine holds then gives `EIO`, once. The locks are let go all the same.
+
 ## What is left
 A program that takes no lock, and neither syncs nor closes, cannot be told, since Linux discards what the `close` of an `exit` returns. The file's next `fsync` or `rename` fails instead.
 Writes that were dropped for want of room before an unlock are reported by their own descriptor alone, so that a database can still unlock as it recovers.
 - *Tried twice, and failed.* A stranger's unlocks fail while an orphan's mapping goes on losing stores (`outside/strangers_unlock_on_a_full_cluster.py spared`). Each cure made some true loss silent.
 - *Not tried.* If the opener lives, a holder that has been sent its descriptor is told only if it still has that descriptor as it unlocks, or has had a page filled. What its children have is not looked at.
   All four unlocks of `outside/descriptor_sent_under_a_lock.py opener_lives` succeed with their byte lost, with or without the search. Failing every holder's unlock would cure it, and would bring the false error to all such mappings.
-
-## Review of the last heir's error
-The fix stays, and after the undoing the scripts for heirs, orphans and sent descriptors pass. But at `561b9b5` it did not cover stores that are *kept* on a full cluster until their handle is released.
-A single program locked one file, mapped another and closed its descriptor, stored, unmapped it and unlocked. The unlock succeeded and the byte was never saved, in 8 tries of 8 with the opener or its child as the mapping's last user.
-With the mapping still in place, the unlock gave `ENOSPC`. An orphan's unlock also succeeded while the opener lived and kept the mapping, and its byte was saved only once there was room.
+- *Not tried.* An orphan that has inherited the mapping is likewise missed if the opener lives and keeps it, and has had the page filled. Its unlock succeeds while the byte still waits for room. No test shows that.

@@ -44,7 +44,8 @@ Both runs were of a build that asked for 256 pages, since the test shows nothing
 
 **A killed node never ended: fixed.** A write's bytes lay in a mapping whose pages a lapse dropped while it waited. The thread that fetched them then waited for a page of the node's own mount, which no signal ends.
 When the node was killed, that thread kept its descriptors open, and so the mount alive. It now has no descriptors, so the mount is aborted and the wait ends. The test is `security/killed_while_fetching.py`, which fails without the fix.
-It costs a second short-lived thread for each fetch. The other readings of a caller's memory, as of a `writev`'s record, are unchanged. By the code they can meet the same wait, if a page of such a mapping is missing just then. That was not tried.
+It costs a second short-lived thread for each fetch.
+A tester of that fix then showed the same hang with the reading of a `writev`'s record. So every reading of a caller's memory now has such a thread (`caller_memory.rs`). The test is `security/killed_while_reading_a_record.py`, which failed in three runs of three without it.
 
 ## Review of those two fixes
 A tester filled the share on real nodes that could not raise the limit on pages, and paused the rest of the cluster for 2 to 10 s. 810 records of 300 to 1,024 parts were appended meanwhile and afterwards:
@@ -56,6 +57,7 @@ Two hangs were found at `561b9b56`. Both take a mapping with `MADV_RANDOM`, sinc
 - **A node that replaced itself during such a fetch hung,** in two runs of two, after `accept-loss` had founded the council anew. `exec` waits for all other threads before it closes the mount's descriptor. `SIGKILL` ended that node.
 
 ## What is left
+- **A node that replaces itself** (`security/restart_while_fetching.py`, from the same tester). `exec` waits for the other threads before it closes the mount's device, so it waits for ever for such a reading. To end the connection first was not tried.
 - **`sendfile`, `splice`, AIO and io_uring** (`writes_beyond_a_share.py sendfile`). Their bytes are in a pipe, or at an address that no waiting call shows. To have the guard repeat a `sendfile`, or to put the bytes on the disk, was not tried.
 - **32-bit programs, programs that the node may not look at, and the later parts of an append whose descriptor is not at the end.** Not tried.
 - **The bound is for each user, and not for the node.** Several users can each make the node 512 MiB larger.

@@ -201,8 +201,6 @@ pub(crate) struct OpenFile {
     pub has_lost_stores: Cell<bool>,
     /// Whether late stores that it may have made have been dropped. Each `close` fails until an `fsync` has said so.
     pub has_lost_late_stores: Cell<bool>,
-    /// Whether stores to the file have been dropped while it was open for writing, after its opener had ended.
-    pub has_lost_orphans_stores: Cell<bool>,
     /// The last owner to have locked through it.
     pub locker: Cell<Option<LockOwner>>,
     /// Whom its program found when it last asked whether a database that shares memory had other users.
@@ -317,7 +315,6 @@ impl OpenFiles {
             birth: Cell::new(None),
             writers: RefCell::default(),
             has_lost_stores: Cell::new(false),
-            has_lost_orphans_stores: Cell::new(false),
             has_lost_late_stores: Cell::new(false),
             locker: Cell::new(None),
             found_user: Cell::new(None),

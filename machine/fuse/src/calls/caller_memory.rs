@@ -11,6 +11,7 @@ use rustix::io::Errno;
 
 use super::Server;
 use crate::errno::Result;
+use crate::own_table::leave_shared_descriptors;
 use crate::system_call::Vectors;
 use crate::wire::abi::InHeader;
 
@@ -23,7 +24,7 @@ const READINGS_AT_ONCE_MAX: usize = 16;
 pub(super) struct Readings(RefCell<BTreeMap<u32, Budget>>);
 
 impl Server {
-    /// Runs `read` on the number of the caller's thread.
+    /// Runs `read` on the number of the caller's thread. It can use only the descriptors that it opens itself.
     pub(super) async fn read_from_caller<T: Send + 'static>(
         &self,
         caller: InHeader,
@@ -34,7 +35,7 @@ impl Server {
         let turn = readings.take(1).await;
         let ((report, outcome), baton) = (oneshot::channel(), self.baton.clone());
         let read = move || {
-            let found = read(caller.pid);
+            let found = without_descriptors(|| read(caller.pid));
             baton.enter(|_, _| report.send(found).is_ok());
         };
         thread::Builder::new().name("arguments".into()).spawn(read).map_err(|_| Errno::NOMEM)?;
@@ -46,6 +47,16 @@ impl Server {
         });
         Ok(found.await.ok().flatten())
     }
+}
+
+/// The bytes may lie in a mapping of this mount, and no signal ends the wait for such a page. A thread that waited with
+/// the node's descriptors would keep the mount alive after the node had been killed, and so would wait for ever.
+fn without_descriptors<T: Send>(work: impl FnOnce() -> Option<T> + Send) -> Option<T> {
+    let work = || {
+        leave_shared_descriptors(0);
+        work()
+    };
+    thread::scope(|scope| thread::Builder::new().spawn_scoped(scope, work).ok()?.join().ok()?)
 }
 
 pub(super) fn words(bytes: &[u8]) -> Vec<u64> {

@@ -4,8 +4,6 @@
 //! the node keeps only their checksum, and fetches them from there when their turn comes. No request says which part of
 //! a call it is, so that is worked out from the file's position, and nothing is written unless the checksum agrees.
 
-use std::thread;
-
 use crc_fast::{CrcAlgorithm, checksum};
 use larkfs_base::Bytes;
 use rustix::io::Errno;
@@ -15,7 +13,6 @@ use super::caller_memory::{parts_of, read_memory_within};
 use super::waiting_bytes::Share;
 use crate::caller;
 use crate::errno::Result;
-use crate::own_table::leave_shared_descriptors;
 use crate::system_call::{Buffer, WriteCall};
 use crate::wire::WRITE_BYTES_MAX;
 use crate::wire::abi::{InHeader, WriteIn};
@@ -38,24 +35,13 @@ impl Server {
         let call = WriteCall::of(&self.host, caller.pid).await.ok_or(Errno::NOMEM)?;
         let turn = self.waiting_bytes.await_turn(caller.uid, write.size as usize);
         let share = self.before_write(caller, write.size, turn).await?;
-        let read = move |thread| without_descriptors(|| fetch(thread, call, write, expected));
-        let data = self.read_from_caller(caller, read).await?;
+        let data = self.read_from_caller(caller, move |thread| fetch(thread, call, write, expected)).await?;
         Ok((share, data.ok_or(Errno::NOMEM)?.into()))
     }
 }
 
 fn sum(bytes: &[u8]) -> u64 {
     checksum(CrcAlgorithm::Crc64Nvme, bytes)
-}
-
-/// The bytes may lie in a mapping of this mount, and no signal ends the wait for such a page. A thread that waited with
-/// the node's descriptors would keep the mount alive after the node had been killed, and so would wait for ever.
-fn without_descriptors<T: Send>(work: impl FnOnce() -> Option<T> + Send) -> Option<T> {
-    let work = || {
-        leave_shared_descriptors(0);
-        work()
-    };
-    thread::scope(|scope| thread::Builder::new().spawn_scoped(scope, work).ok()?.join().ok()?)
 }
 
 fn fetch(thread: u32, call: WriteCall, write: WriteIn, expected: u64) -> Option<Vec<u8>> {

@@ -30,14 +30,11 @@ impl Session {
     pub fn note_dropped_stores(&self, file: &File) {
         file.stores_dropped_at.set(self.0.files.new_handle().0);
         let handles = self.0.files.handles_of(file);
-        for opened in handles.iter().filter(|it| it.writable && !it.has_lost_orphans_stores.get()) {
-            let has_ended = opened.process.get().is_some_and(|it| self.0.kernel.process_of(it).is_none());
-            opened.has_lost_orphans_stores.set(has_ended);
-        }
         self.note_dropped_writes(
             file,
             handles.iter().filter(|it| it.writable).filter_map(|it| it.process.get()),
         );
+        self.tell_mappers(file);
     }
 
     /// The locks of `file` itself are left out, since its record of lost writes fails their unlocks.
@@ -76,14 +73,32 @@ impl Session {
         is_noted || !is_lost && self.0.files.all().iter().any(|other| has_lost_stores(other))
     }
 
-    /// Before a handle is released. It may be all that shows an unlock that its holder could have inherited a mapping.
-    pub fn note_orphans_losses(&self, handle: Handle) {
-        let opened = self.0.files.opened(handle).ok().filter(|it| it.has_lost_orphans_stores.get());
-        let Some(mapped) = opened.as_ref().map(|it| it.file()) else { return };
+    /// Before a handle is released, as by `munmap`. Stores that have found no room will be dropped once it has gone, and
+    /// nothing shows then who may have made them.
+    pub fn note_doomed_stores(&self, handle: Handle) {
+        let opened = self.0.files.opened(handle).ok().filter(|it| it.writable);
+        let Some(file) = opened.as_ref().map(|it| it.file()) else { return };
+        let buffer = file.buffer.borrow();
+        let are_doomed = buffer.stuck().is_some() && buffer.authors().contains(&Author::Mappers(file.ino));
+        drop(buffer);
+        if are_doomed {
+            self.tell_mappers(file);
+        }
+    }
+
+    /// The file's handles show who may have stored to it, and they may be gone by the time of the unlock.
+    fn tell_mappers(&self, mapped: &File) {
+        let may_have_lost = |it: &Holding| {
+            !it.is_lost && !it.has_dropped_writes && self.may_have_mapped(mapped.ino, &[it.holder])
+        };
         for locked in self.0.files.all().into_iter().filter(|it| it.ino != mapped.ino) {
-            for holding in locked.locks.borrow_mut().all_mut() {
-                holding.has_dropped_writes |=
-                    !holding.is_lost && mapped.stores_dropped_at.get() > holding.told_until;
+            let owners = Vec::from_iter(
+                locked.locks.borrow().all().filter(|(_, it)| may_have_lost(it)).map(|(owner, _)| owner),
+            );
+            for owner in owners {
+                if let Some(holding) = locked.locks.borrow_mut().of_mut(owner) {
+                    holding.has_dropped_writes = true;
+                }
             }
         }
     }
