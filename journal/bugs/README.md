@@ -70,6 +70,7 @@ The *first audit of the code* is the [hostile reading of `d214d2e`](../open-bugs
 - [H17](H17-the-runner-aborted-other-mounts.md): A node stopped just after it had mounted, because another test had aborted its connection.
 - [H18](H18-a-shard-was-left-with-one-voter-of-two.md): A shard lost its majority for good to one lost disk.
 - [H19](H19-a-punch-waited-for-fills.md): A punch waited for fills that were waiting for it.
+- [H21](H21-a-node-could-not-restart-after-an-upgrade.md): A node could not restart itself once its program had been replaced.
 
 ## Wrong answers
 - [W1](W1-cached-reads.md): Reads through the page cache were short, stale or padded with zeroes.
@@ -101,6 +102,7 @@ The *first audit of the code* is the [hostile reading of `d214d2e`](../open-bugs
 - [W28](W28-a-read-into-a-mapping-gave-ebadf.md): A read into a shared mapping gave `EBADF`.
 - [W29](W29-a-sparse-archive-missed-stores.md): `tar --sparse` archived zeroes for a file with unsaved stores.
 - [W30](W30-a-save-is-dated-before-it-was-seen.md): A save is dated before other machines could see it.
+- [W33](W33-close-moves-the-change-time.md): `close` moves a file's change time.
 
 ## Other promises
 - [B1](B1-status-better-than-the-truth.md): Status said better than the truth.

@@ -127,9 +127,9 @@ pub fn run(options: NodeOptions) -> Result<()> {
 fn begin_again() -> anyhow::Error {
     let mut arguments = std::env::args_os();
     let name = arguments.next().unwrap_or_default();
-    let error =
-        std::env::current_exe().map(|program| Command::new(program).arg0(name).args(arguments).exec());
-    anyhow::Error::new(error.unwrap_or_else(|error| error)).context("cannot restart")
+    // An upgrade deletes the running program's file. The link still leads to it, but gives the process the name `exe`.
+    let program = std::env::current_exe().ok().filter(|it| it.exists()).unwrap_or("/proc/self/exe".into());
+    anyhow::Error::new(Command::new(program).arg0(name).args(arguments).exec()).context("cannot restart")
 }
 
 fn prepare_process() {
