@@ -31,3 +31,6 @@ The same set-up then timed `93debf7` against `2cda328`, which adds the lists of 
 | Truncating a file that another node has open | 1.8 to 2.0 | 2.5 to 2.9 | Telling that node's kernel (W2) |
 
 The ranges overlapped for `stat`, for creating a small file, for saves of 50 MiB in large or small calls, for `rename`, for warm reads of 8 KiB and 1 MiB, and for stores to a mapping.
+
+## A later backup after a restore (L34)
+This was not timed. A start from a backup or a drained disk takes one more round of hellos, which is up to 2 s if a machine is off. Metadata from a history that a restore has left keeps its room until an operator deletes it.

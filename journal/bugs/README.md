@@ -38,6 +38,7 @@ The *first audit of the code* is the [hostile reading of `d214d2e`](../open-bugs
 - [L29](L29-files-that-only-a-ring-has.md): A program that had a file only in an io_uring exited before its writes were saved.
 - [L30](L30-an-unlock-hid-dropped-changes.md): An unlock succeeded although its program's changes had been dropped.
 - [L31](L31-a-lengthening-cleared-another-machines-write.md): With no fault, lengthening or punching a mapped file had zeroes saved over another machine's write.
+- [L34](L34-a-later-backup-stopped-a-restored-cluster.md): One later backup stopped a restored cluster, and the advice then gave up all saves since.
 
 ## Security
 - [S1](S1-permissions-checked-too-early.md): A permission was checked before its change, and not in it.

@@ -4,7 +4,12 @@
 //! council has forgotten all that came later, and would tell the sound nodes that they are no members. So every hello
 //! carries the caller's [lineage](larkfs_map::Lineage). Where two have forked, neither believes the other, and the side
 //! that was rolled back stops.
+//!
+//! That is to save what only the other side has. So a cluster that was restored as a whole does not stop for a disk that has the
+//! only copy of nothing. It *overrules* that disk, which is then left behind.
 
+use std::collections::BTreeSet;
+use std::net::SocketAddr;
 use std::rc::Rc;
 use std::time::Duration;
 
@@ -14,11 +19,21 @@ use larkfs_map::{ClusterMap, Kinship, Mark, View};
 
 use super::{Contacts, HELLO_TIME_MAX};
 use crate::calls::{Greeting, Hello};
+use crate::placement::without_duties;
 
 const TOLD_AT_ONCE_MAX: usize = 64;
 /// A node that must stop first answers the caller, who then tells the rest of its side.
 const ANSWER_TIME: Duration = Duration::from_millis(100);
 const ROLLED_BACK: &str = "its council was started from old disks, and a node with a later disk has come up";
+
+/// What a node knows of the cluster that has overruled it.
+#[derive(Clone, Copy)]
+pub struct LeftBehind {
+    /// The version at which the two histories fork.
+    pub at: u64,
+    /// Where that cluster has the member with this node's number.
+    pub address: Option<SocketAddr>,
+}
 
 impl Contacts {
     /// As it is on this node's disk.
@@ -47,34 +62,80 @@ impl Contacts {
         self.book.borrow_mut().council.version = 0;
     }
 
-    pub(super) fn hello(&self) -> Hello {
-        let map = self.latest_map();
-        Hello { council: self.council().version, map_version: map.version, lineage: map.lineage.clone() }
+    /// For a node that has the only copy of nothing. It must call [`Contacts::settle_offer`] before it starts its replicas.
+    pub fn offer_to_yield(&self) {
+        self.may_yield.set(true);
     }
 
-    /// How the caller's map stands to this node's.
-    pub(super) fn judge_caller(&self, hello: &Hello) -> Kinship {
+    pub fn is_left_behind(&self) -> bool {
+        self.left_behind.get().is_some()
+    }
+
+    /// Returns whether the offer was taken. If not, it is withdrawn.
+    pub async fn settle_offer(&self) -> Option<LeftBehind> {
+        // The seats may have come within reach only since the last survey, in time to be asked for their stamps.
+        if self.may_yield.get() && !self.is_left_behind() {
+            self.survey().await;
+        }
+        self.may_yield.set(false);
+        self.left_behind.take()
+    }
+
+    /// Whether this node's council works, and every member with duties has joined it since it was rolled back to before `at`.
+    /// A council that has started from a few old disks by accident lacks the machines that have the later ones.
+    fn is_restored_whole(&self, at: u64) -> bool {
+        let map = self.latest_map();
+        let absent = map.members.iter().filter(|(_, member)| member.lease_epoch < at);
+        let absent: BTreeSet<_> = absent.map(|(&node, _)| node).collect();
+        self.has_lease() && without_duties(&map, absent.clone()) == absent
+    }
+
+    pub(super) fn hello(&self) -> Hello {
+        let map = self.latest_map();
+        Hello {
+            council: self.council().version,
+            map_version: map.version,
+            lineage: map.lineage.clone(),
+            may_yield: self.may_yield.get(),
+        }
+    }
+
+    /// How the caller's map stands to this node's, and whether this node overrules it.
+    pub(super) fn judge_caller(&self, hello: &Hello) -> (Kinship, bool) {
         let map = self.latest_map();
         let kinship = hello.lineage.kinship(hello.map_version, &map.lineage, map.version);
-        if matches!(kinship, Kinship::OtherRolledBack { .. }) && self.view.get().is_some() {
+        let Kinship::OtherRolledBack { at } = kinship else { return (kinship, false) };
+        let overrules = hello.may_yield && self.is_restored_whole(at);
+        if !overrules && self.view.get().is_some() {
             let host = self.rpc.host().clone();
             self.rpc.host().spawn(async move {
                 host.sleep(ANSWER_TIME).await;
                 host.machine().halt(ROLLED_BACK);
             });
         }
-        kinship
+        (kinship, overrules)
     }
 
     /// Stops whichever side was rolled back. If that is this node's, and it has not started, returns where it forked.
     pub(super) async fn heed_forks(&self, greetings: impl Iterator<Item = &Greeting>) -> Option<u64> {
         let (mut rolled_back_at, mut is_other_running) = (None, false);
+        let (mut overruled, mut is_own_side_at_work) = (None, false);
         for greeting in greetings {
             match greeting.kinship {
+                Kinship::RolledBack { at } if greeting.may_yield && self.is_restored_whole(at) => {}
+                Kinship::OtherRolledBack { at } if greeting.overrules => {
+                    overruled = Some(LeftBehind { at, address: greeting.address });
+                }
                 Kinship::RolledBack { at } => rolled_back_at = Some(at),
                 Kinship::OtherRolledBack { .. } => is_other_running |= greeting.map_version > 0,
-                Kinship::SameLine | Kinship::Superseded | Kinship::Estranged | Kinship::Rival { .. } => {}
+                Kinship::SameLine => is_own_side_at_work |= greeting.has_lease,
+                Kinship::Superseded | Kinship::Estranged | Kinship::Rival { .. } => {}
             }
+        }
+        // If both sides work, the restored one is a trial of the backups.
+        if overruled.is_some() && self.may_yield.get() && !is_own_side_at_work {
+            self.left_behind.set(overruled);
+            return None;
         }
         if rolled_back_at.is_some() && self.view.get().is_some() {
             self.rpc.host().machine().halt(ROLLED_BACK);

@@ -7,6 +7,7 @@ mod cleaning;
 mod cold_starts;
 mod failover;
 mod joining;
+mod later_backups;
 mod leases;
 mod losses;
 mod lost_data;

@@ -101,6 +101,18 @@ pub fn recover(disk: &dyn Disk, is_doubted: bool) -> Result<Recovered, OpenError
     Ok(Recovered { origin, database, files, checkpoint, records, tail })
 }
 
+pub fn is_copy(disk: &dyn Disk) -> io::Result<bool> {
+    if !disk.list()?.iter().any(|name| name == DATABASE) {
+        return Ok(false);
+    }
+    let provenance = disk.provenance(&LOGS)?;
+    // The disk says so only once.
+    if provenance == Provenance::Vouched {
+        ask_for_check(disk);
+    }
+    Ok(provenance == Provenance::Copy)
+}
+
 /// Spares the next start the check of every page.
 pub fn note_sound(disk: &dyn Disk) -> io::Result<()> {
     match disk.remove(CHECK_WANTED) {

@@ -1,0 +1,46 @@
+# L34: One later backup stopped a restored cluster, and the advice then gave up all saves since
+
+**Found by** a tester of the operator's tools, with no fault and only the guide's procedures.
+
+## How it showed
+All machines were backed up on Monday and on Tuesday, and then all were restored to Monday. Users worked on. Later one machine was restored from its latest backup, Tuesday's.
+Within seconds every other node stopped, and none mounted again. The guide and the log both advised `accept-loss`, which went on from the one backup.
+On three nodes, all 80 files that had been saved since the restore were gone. On twelve, 23 were, and the tree was a mix of both histories. In the simulator, a drained machine that had been off during the restore stopped the cluster too.
+
+## The cause
+A restore forks the map's history, and [any disk of the other branch stops the side that was rolled back](L17-metadata-erased-on-one-word.md).
+That rule is for old snapshots that start by accident, where the later disk has the only copy of what was saved since. It never asked whether the later disk has the only copy of anything.
+
+## The fix
+A node that starts from a disk that shows that it is a copy, or from a drained one, says in its hellos that it may yield. A node of the restored side *overrules* it if it has a lease,
+and every member with duties has taken a lease since the fork (`council/src/contacts/forks.rs`). Old snapshots that start by accident lack the machines with later disks, so they still stop, also for a disk that a `chown` has made look like a copy.
+An original disk with duties stops the others as before.
+
+The node that is overruled forgets its map, and catches up as an old disk does (`council/src/boot/left_behind.rs`).
+- Its metadata is renamed to `abandoned.*`, and never deleted. As `aside.*` it would be deleted although no shard has what it holds. And until then `accept-loss` could prefer it to the live logs, since terms of two histories cannot be compared.
+- If its number was given out after the fork, and the cluster does not have that number at its address, the number may be another machine's. It then leaves its disk as it is, says so, and answers nobody.
+
+Where a cluster still stops, the log and the guide now name the way that keeps the saves first, and the log no longer advises `accept-loss`.
+
+| Option | |
+|---|---|
+| Every copy gives way | Among backups of different ages, the oldest would win by starting first. Rejected |
+| The copy only waits | The guide promises that one machine catches up by itself. Kept for a number that is in doubt |
+| Nodes that have not started overrule too | One machine that has missed a second restore would then have all the restored ones give up their metadata. Rejected |
+
+## The tests
+`protocol/node/tests/simulated/later_backups.rs`. Four tests fail without the fix: a later backup on 3, 4, 7 and 12 nodes, one whose network comes up late, and two drained machines.
+Two more show that an original disk, and a copy beside a part of the cluster, still stop it. The tester's script was run again on 3, 4 and 12 real nodes.
+
+## What is left
+Both have a test that is expected to fail. In both, the one machine must be switched off first.
+- **The later disk is up while the whole cluster starts.** Nobody has a lease then, so the others wait for an operator, as before.
+- **The council was founded anew between the two backups.** The later backup is then of a later era, which no fork marks. A member that restarts while it is up sets its own metadata aside, and does not mount.
+  On three simulated nodes, it then took `accept-loss --yes --gone` with that machine off, and no file was lost. By the code, with that machine up the command would go on from its backup.
+  No cure was tried: eras are also how machines that were given up are shut out, and that was too much to change late.
+
+## The cost (reasoned)
+- A start from a copy or a drained disk takes one more survey, which is up to 2 s if a machine that it asks is off.
+- `abandoned.*` takes disk beyond `capacity` until an operator deletes it. Fragments that only the abandoned history needs are swept, so that history lives on only in the backups.
+- A drained machine alone no longer stops old snapshots of all the machines with duties.
+- Formats: `Hello.may_yield`, `Greeting.may_yield` and `Greeting.overrules`; the files `abandoned.*`.

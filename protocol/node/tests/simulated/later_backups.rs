@@ -1,0 +1,205 @@
+//! The whole cluster has been restored to Monday, users have worked on, and then a disk from Tuesday turns up.
+
+use larkfs_base::{KIB, MIB};
+use larkfs_map::Petition;
+use larkfs_world::DiskImage;
+
+use crate::lost_data::Project;
+use crate::refounding::{accept_loss, ask, assert_recovered, reimage, seated, start, supervise};
+use crate::studio::{Studio, seconds};
+
+const SIZES: [usize; 4] = [100, 30 * KIB, MIB, 2 * MIB];
+
+/// Stops the first `count` machines, does `action` to each, and starts them again.
+fn while_stopped(studio: &Studio, count: usize, mut action: impl FnMut(usize)) {
+    (0..count).for_each(|index| studio.kill(index));
+    (0..count).for_each(&mut action);
+    (0..count).for_each(|index| start(studio, index));
+    (0..count).for_each(|index| drop(studio.node(index)));
+    studio.wait_until_ok(0, seconds(120.0));
+    studio.run_for(seconds(5.0));
+}
+
+fn back_up(studio: &Studio) -> Vec<DiskImage> {
+    let mut backups = Vec::new();
+    let copy = |index: usize| backups.push(studio.computers[index].disk().copy().file_by_file());
+    while_stopped(studio, studio.computers.len(), copy);
+    backups
+}
+
+fn restore_and_work_on(project: &mut Project, backups: &[DiskImage]) {
+    let studio = &project.studio;
+    while_stopped(studio, backups.len(), |index| studio.computers[index].disk().restore(&backups[index]));
+    for (number, len) in SIZES.into_iter().enumerate() {
+        project.write(number % backups.len(), &format!("friday {number}"), len);
+        project.files.push((format!("friday {number}"), len));
+    }
+}
+
+/// Returns with the last machine off, and Tuesday's backup of it.
+fn restored_to_monday(seed: u64, nodes: usize) -> (Project, DiskImage) {
+    let mut project = Project::save(seed, nodes, &SIZES);
+    let monday = back_up(&project.studio);
+    project.write(0, "tuesday", MIB);
+    let mut tuesday = back_up(&project.studio);
+    restore_and_work_on(&mut project, &monday);
+    project.studio.stop(nodes - 1);
+    (project, tuesday.remove(nodes - 1))
+}
+
+fn drain_and_stop(studio: &Studio, index: usize) {
+    let (node, view) = (studio.id(index), studio.node(0).view().clone());
+    let drain = async move { view.petition(&Petition::Drain { node, draining: true }).await };
+    studio.finish(studio.computers[0].spawn(drain)).unwrap();
+    studio.run_for(seconds(60.0));
+    studio.stop(index);
+}
+
+fn halted(studio: &Studio) -> Vec<usize> {
+    studio.world.run_for(seconds(20.0));
+    (0..studio.computers.len()).filter(|&index| studio.computers[index].halted().is_some()).collect()
+}
+
+#[test]
+fn a_machine_that_is_restored_from_a_later_backup_than_the_cluster_catches_up() {
+    for (seed, nodes) in [3, 4, 12, 3, 4, 7].into_iter().enumerate() {
+        let (mut project, tuesday) = restored_to_monday(seed as u64, nodes);
+        let last = project.studio.computers[nodes - 1].clone();
+        last.disk().restore(&tuesday);
+        start(&project.studio, nodes - 1);
+        assert_eq!(halted(&project.studio), [0; 0], "in seed {seed}");
+        assert_eq!(ask(&project.studio, 0, &[], false), Ok(None), "in seed {seed}");
+        assert_eq!(assert_recovered(&mut project), [].into(), "in seed {seed}");
+        assert!(last.disk().size_of("abandoned.1.raft.db") > 0, "in seed {seed}");
+    }
+}
+
+#[test]
+fn so_does_one_whose_network_comes_up_after_it() {
+    for seed in 0..8 {
+        let (project, tuesday) = restored_to_monday(seed, 3);
+        let studio = &project.studio;
+        studio.computers[2].disk().restore(&tuesday);
+        studio.world.partition(&studio.computers[2..]);
+        start(studio, 2);
+        studio.run_for(seconds(1.0 + 0.7 * seed as f64));
+        studio.world.heal();
+        assert_eq!(halted(studio), [0; 0], "in seed {seed}");
+        studio.wait_until_ok(2, seconds(60.0));
+        assert_eq!(project.failing_reads(), [].into(), "in seed {seed}");
+    }
+}
+
+/// The machine may have run on an old directory by accident, and this be the only copy of what was saved on Tuesday.
+#[test]
+fn but_a_later_disk_that_is_no_copy_still_stops_the_cluster() {
+    let mut project = Project::save(0, 3, &SIZES);
+    let monday = back_up(&project.studio);
+    back_up(&project.studio);
+    let original = project.studio.computers[2].disk().copy();
+    restore_and_work_on(&mut project, &monday);
+    let studio = &project.studio;
+    studio.stop(2);
+    studio.computers[2].disk().restore(&original);
+    start(studio, 2);
+    assert_eq!(halted(studio), [0, 1]);
+}
+
+/// A change of owner makes a disk look like a copy.
+#[test]
+fn and_so_does_a_copy_if_only_some_machines_have_gone_back() {
+    let project = Project::save(0, 3, &SIZES);
+    let studio = &project.studio;
+    let snapshots = [0, 1].map(|index| studio.computers[index].disk().copy());
+    back_up(studio);
+    let later = back_up(studio);
+    (0..3).for_each(|index| studio.kill(index));
+    for (index, snapshot) in snapshots.iter().enumerate() {
+        studio.computers[index].disk().restore(snapshot);
+        start(studio, index);
+    }
+    studio.node(0);
+    studio.run_for(seconds(10.0));
+    studio.computers[2].disk().restore(&later[2]);
+    start(studio, 2);
+    assert_eq!(halted(studio), [0, 1]);
+    assert_eq!(studio.computers[2].disk().size_of("abandoned.1.raft.db"), 0);
+}
+
+#[test]
+fn a_drained_machine_that_missed_the_restore_catches_up() {
+    let mut project = Project::save(0, 7, &SIZES);
+    drain_and_stop(&project.studio, 6);
+    let (studio, mut monday) = (&project.studio, Vec::new());
+    while_stopped(studio, 6, |index| monday.push(studio.computers[index].disk().copy().file_by_file()));
+    start(studio, 6);
+    studio.node(6);
+    studio.run_for(seconds(5.0));
+    studio.stop(6);
+    restore_and_work_on(&mut project, &monday);
+
+    start(&project.studio, 6);
+    assert_eq!(halted(&project.studio), [0; 0]);
+    project.studio.wait_until_ok(6, seconds(60.0));
+    assert_eq!(assert_recovered(&mut project), [].into());
+}
+
+/// Its number has been given to another machine since.
+#[test]
+fn one_that_had_joined_after_the_backups_waits_and_harms_nobody() {
+    let mut project = Project::save(0, 6, &SIZES);
+    let monday = back_up(&project.studio);
+    let joined = project.studio.add();
+    project.studio.finish(joined).unwrap();
+    project.studio.run_for(seconds(60.0));
+    drain_and_stop(&project.studio, 6);
+    restore_and_work_on(&mut project, &monday);
+    let joined = project.studio.add();
+    project.studio.finish(joined).unwrap();
+
+    let studio = &project.studio;
+    studio.save(0, "scene", MIB);
+    let started = studio.start(6, studio.through(0));
+    assert_eq!(halted(studio), [0; 0]);
+    assert!(!started.is_ready() && studio.computers[6].disk().size_of("raft.db") > 0);
+    studio.stop(1);
+    start(studio, 1);
+    studio.assert_holds(1, "scene", MIB);
+    assert_eq!(halted(studio), [0; 0]);
+}
+
+/// Only a node with a lease overrules, and none gets one while the later disk is up.
+#[larkfs_bugs::open(L34, "the cluster does not start")]
+#[test]
+fn the_cluster_also_starts_if_the_later_backup_is_up_first() {
+    let (project, tuesday) = restored_to_monday(0, 3);
+    let studio = &project.studio;
+    (0..2).for_each(|index| studio.kill(index));
+    studio.computers[2].disk().restore(&tuesday);
+    start(studio, 2);
+    studio.run_for(seconds(1.0));
+    let started = [0, 1].map(|index| studio.start(index, studio.through(2)));
+    studio.world.run_for(seconds(60.0));
+    assert!(started.iter().all(|it| it.is_ready()), "the cluster does not start");
+}
+
+/// A later era replaces an earlier one, whatever disk it is on.
+#[larkfs_bugs::open(L34, "the member does not start")]
+#[test]
+fn a_backup_from_after_the_council_was_founded_anew_keeps_no_member_from_starting() {
+    let mut project = Project::save(0, 3, &SIZES);
+    let monday = back_up(&project.studio);
+    reimage(&project.studio, &seated(&project.studio, 2));
+    accept_loss(&project, 0, &[]);
+    let tuesday = back_up(&project.studio);
+    restore_and_work_on(&mut project, &monday);
+    let studio = &project.studio;
+    studio.stop(0);
+    studio.computers[0].disk().restore(&tuesday[0]);
+    start(studio, 0);
+    supervise(studio, 20.0);
+    studio.stop(1);
+    let started = studio.start(1, studio.through(2));
+    studio.world.run_for(seconds(60.0));
+    assert!(started.is_ready(), "the member does not start");
+}
