@@ -1051,3 +1051,5 @@ Verdict: sound. Each needs the option or its code. The drills and the differenti
 - T3: the differential test no longer takes a `utimensat` that keeps both times for a sight of its path's last name, since Linux does not look at that path. Seed 90026 showed the error. Every other call counts as before.
   **Verdict:** sound, and as strict as the promise, which is about names that a machine has seen. Such a call succeeds even on a path that does not exist, so it shows the node nothing.
   Its answer is still compared, and a directory's times may still lag by one second at most.
+- H19: `kernel/punch_behind_waiting_fills.py` was marked `race`. Its case `punches` takes the same steps, and is now marked `fixed`. The new case `debugged_punches` traces the punchers, still hangs, and is marked `race`.
+  **Verdict:** awaited.

@@ -32,5 +32,15 @@ The same set-up then timed `93debf7` against `2cda328`, which adds the lists of 
 
 The ranges overlapped for `stat`, for creating a small file, for saves of 50 MiB in large or small calls, for `rename`, for warm reads of 8 KiB and 1 MiB, and for stores to a mapping.
 
+## Lengthenings and holes in mapped files
+Each was timed once over 200 calls on a busy host, with a store to the mapping before each call. The figures are milliseconds.
+
+| Call | Before | After | Because of |
+|---|---|---|---|
+| `ftruncate` that adds 100 bytes | 5 | 15 | The guard drops the last page and raises the size first (L32) |
+| Punching 4,000 bytes | 3 | 6 | The guard catches the caller (L33) |
+
+Such a punch also raises no `inotify` event.
+
 ## A later backup after a restore (L34)
 This was not timed. A start from a backup or a drained disk takes one more round of hellos, which is up to 2 s if a machine is off. Metadata from a history that a restore has left keeps its room until an operator deletes it.

@@ -27,3 +27,8 @@ The reviewer found three faults beside it, at `561b9b5`:
   The fix has widened one form: after another machine's write had shown in a middle page, 61 of 1,423 stores were lost, against 1 of 686.
 - A wide punch did not return for as long as twenty programs kept reading the mapping, even with whole pages and no other writer. With four readers it took 0.02 s.
 - A lengthening by several pages also clears its new last page, which [L31](L31-a-lengthening-cleared-another-machines-write.md)'s gap did not cover. Behind a delayed fill, another machine's save there became zeroes in 12 rounds of 12.
+
+## Later
+Those three are [L33](L33-stores-into-a-new-hole-were-lost.md), H20 and [L32](L32-a-lengthening-cleared-its-new-last-page.md).
+Since the fix of L33, no fill waits for a punch that the guard has caught, so the case `punches` of `kernel/punch_behind_waiting_fills.py` passes. `debugged_punches` shows what is left.
+The punch that took 16 s was most likely [H20](H20-a-punch-never-caught-up-with-readers.md).

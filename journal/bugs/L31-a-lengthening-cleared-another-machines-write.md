@@ -34,3 +34,6 @@ Under the load, the slowest lengthening took 1.1 s, both before and after this f
 It stays. On real nodes, a reviewer tried holes across pages, holes that are filled by stores, two punchers at once, readers beside them, and a puncher that has just stored to its range.
 No save was damaged in two runs of each. With the fix taken out, each of those loads had 6 to 48 saves damaged. But the fix could stall or hang a punch, which is [H19](H19-a-punch-waited-for-fills.md).
 Since then only the ends of a hole are gaps, and those loads still damage nothing.
+
+## Later
+The fixes of [L32](L32-a-lengthening-cleared-its-new-last-page.md) and [L33](L33-stores-into-a-new-hole-were-lost.md) keep the caller from clearing anything. Fills now wait only at the ends of a hole whose caller the guard cannot catch.

@@ -38,6 +38,8 @@ The *first audit of the code* is the [hostile reading of `d214d2e`](../open-bugs
 - [L29](L29-files-that-only-a-ring-has.md): A program that had a file only in an io_uring exited before its writes were saved.
 - [L30](L30-an-unlock-hid-dropped-changes.md): An unlock succeeded although its program's changes had been dropped.
 - [L31](L31-a-lengthening-cleared-another-machines-write.md): With no fault, lengthening or punching a mapped file had zeroes saved over another machine's write.
+- [L32](L32-a-lengthening-cleared-its-new-last-page.md): A lengthening by several pages had zeroes saved over another machine's write to the new last page.
+- [L33](L33-stores-into-a-new-hole-were-lost.md): With no fault, stores into a hole that the mapping already showed were lost.
 - [L34](L34-a-later-backup-stopped-a-restored-cluster.md): One later backup stopped a restored cluster, and the advice then gave up all saves since.
 
 ## Security
@@ -71,6 +73,7 @@ The *first audit of the code* is the [hostile reading of `d214d2e`](../open-bugs
 - [H17](H17-the-runner-aborted-other-mounts.md): A node stopped just after it had mounted, because another test had aborted its connection.
 - [H18](H18-a-shard-was-left-with-one-voter-of-two.md): A shard lost its majority for good to one lost disk.
 - [H19](H19-a-punch-waited-for-fills.md): A punch waited for fills that were waiting for it.
+- [H20](H20-a-punch-never-caught-up-with-readers.md): A wide punch did not return while programs kept reading the mapping.
 - [H21](H21-a-node-could-not-restart-after-an-upgrade.md): A node could not restart itself once its program had been replaced.
 
 ## Wrong answers

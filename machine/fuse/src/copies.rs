@@ -254,7 +254,7 @@ impl Copies {
         if change.size.is_some() {
             self.pages.originals.note_end(ino, attr.size);
         }
-        self.pages.note_answer(ino, attr.size, vec![self.gap(ino, outset, attr.size)], thread, reply);
+        self.pages.note_answer(ino, attr.size, Vec::new(), thread, reply);
         let entry = self.note(&attr);
         if change.size.is_some() {
             // The caller holds the inode's lock until the kernel has this size, so no write is placed by the old one.
@@ -277,10 +277,14 @@ impl Copies {
         let (ino, mut raised_to, mut cut_at) = (attr.ino, 0, None);
         loop {
             let size = self.size_to_impose(attr, change);
-            if size > raised_to && (self.has_growth(ino) || self.has_pages_in_gap(ino, *outset, size)) {
-                // The answer would overtake a notice or a fill, and clear the page from the kernel's old size on.
-                if let Some(padding) = Some(self.pages.fit(ino).max).filter(|&padding| padding < size) {
-                    self.pages.drop_new_last_page(ino, padding).await;
+            if size > raised_to && (self.has_growth(ino) || self.leaves_gap(ino, *outset, size)) {
+                // The answer would have the pages cleared from the kernel's old size on (see `gaps`).
+                match Some(self.pages.fit(ino).max).filter(|&padding| padding < size) {
+                    Some(padding) if self.has_growth(ino) => {
+                        self.pages.drop_new_last_page(ino, padding).await
+                    }
+                    Some(padding) => self.pages.drop_old_last_page(ino, padding).await,
+                    None => {}
                 }
                 self.raise_size(ino, size).await;
                 (raised_to, cut_at, outset.size) = (size, None, outset.size.max(Some(size)));

@@ -15,6 +15,7 @@ mod kept;
 mod lapse;
 mod link;
 mod notice;
+mod pardon;
 mod process;
 mod pulse;
 mod register;
@@ -33,6 +34,7 @@ use std::os::fd::RawFd;
 pub(crate) use handles::HANDLE_FLAGS;
 use larkfs_base::{Bytes, Ino, Instant, KIB};
 pub(crate) use link::Guard;
+pub(crate) use pardon::PARDONED_ERROR;
 pub use process::{guard, reserve_guard};
 pub(crate) use renewal::{BY_NUMBER_NAME, LOCK_PROBE_XATTR, Shortening, is_privileged};
 use serde::{Deserialize, Serialize};
@@ -178,5 +180,10 @@ enum Order {
     FindHeldUnopened {
         ticket: u64,
         mount: OsString,
+    },
+    /// The result is whether the thread's `fallocate` will succeed, although it is answered with [`PARDONED_ERROR`].
+    Pardon {
+        ticket: u64,
+        thread: u32,
     },
 }

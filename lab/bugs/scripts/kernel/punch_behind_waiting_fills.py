@@ -6,11 +6,11 @@ from kernel_cases import *
 import random
 
 RECORD, SIZE, SECONDS, ROUNDS = 2500, 4 * MIB, 5, 3
-PUNCH_HOLE = 3
+PUNCH_HOLE, PTRACE_SEIZE = 3, 0x4206
 MADE, SAVED, IS_OVER = range(3)
 
 
-def ends(cluster, here, there):
+def ends(cluster, here, there, is_debugged):
     def make_holes(first):
         file = os.open(here, os.O_RDWR)
         for start in range(first * RECORD, SIZE - RECORD, 2 * RECORD):
@@ -41,6 +41,8 @@ def ends(cluster, here, there):
     common.Path(f"/sys/fs/fuse/connections/{os.minor(os.stat(here).st_dev)}/max_background").write_text("1")
     shared = memoryview(mmap.mmap(-1, PAGE)).cast("Q")
     children = [in_child(fill_holes)] + [in_child(lambda: make_holes(first)) for first in (1, 2)]
+    for puncher in children[1:] if is_debugged else ():
+        assert libc.ptrace(PTRACE_SEIZE, puncher, None, None) == 0
     children += [in_child(lambda: use_mapping(stores)) for stores in (True, True, False)]
     time.sleep(SECONDS)
     shared[IS_OVER] = 1
@@ -50,9 +52,14 @@ def ends(cluster, here, there):
     return False
 
 
-def punches(cluster, a, b, c):
-    have_ended = all(ends(cluster, f"{a}{number}", f"{b}{number}") for number in range(ROUNDS))
+def punches(cluster, a, b, c, is_debugged=False):
+    have_ended = all(ends(cluster, f"{a}{number}", f"{b}{number}", is_debugged) for number in range(ROUNDS))
     return not have_ended, "the programs have ended" if have_ended else "the programs had not ended after 10 s"
 
 
-main([punches])
+def debugged_punches(cluster, a, b, c):
+    """The guard cannot catch these callers, so they clear their holes."""
+    return punches(cluster, a, b, c, True)
+
+
+main([punches, debugged_punches])

@@ -1,14 +1,18 @@
-//! The *gap* that a call leaves behind a file's old end, when its answer raises the kernel's size.
+//! The *gap* that a call leaves in a file: behind its old end if the answer raises the kernel's size, or where it makes a hole.
 //!
-//! Newer kernels have the caller clear that part of the old last page, some time after the answer. Another machine may have
-//! written there already. Its bytes would then be read as zeroes, and a store to that page would have those zeroes saved.
+//! Some time after the answer, the caller clears the parts of the pages at both ends of the gap, and discards the pages between
+//! them until it finds none. It locks out no mapping meanwhile. So busy readers could keep it there for ever, and stores to
+//! newer pages would be lost. Another machine's bytes would be read as zeroes, and a store beside them would have those zeroes
+//! saved. So the caller is kept from that work:
 //!
-//! So if a page has been filled past the old end, a notice raises the size before the answer, which leaves no gap. A later
-//! fill that finds anything but zeroes in the gap waits for the caller (see `pages::trims`).
+//! - A notice raises the size before the answer, which then leaves no gap behind the old end.
+//! - A call that has made a hole is answered with an error, after which the kernel touches no page. The guard takes that error
+//!   away before the program sees it. The node has dropped the older pages by itself. This costs the call's `inotify` event, so
+//!   it is done only for a file that has had pages, or may be mapped for writing.
 //!
-//! A call that punches a hole or zeroes a range clears the ends of that range in the same way, on every kernel. So those ends
-//! are gaps too. The whole pages between them are dropped and not cleared. Their fills must not wait, or they could take all the
-//! kernel's room for requests, while the call waits for a page whose fill has none.
+//! Any other caller does clear its hole. A fill that finds anything but zeroes at an end of that hole waits for it (see
+//! `pages::trims`). The fills between the ends must not wait, or they could take all the kernel's room for requests, while the
+//! call waits for a page whose fill has none.
 
 use std::ops::Range;
 
@@ -16,7 +20,8 @@ use larkfs_base::{Ino, Instant};
 use larkfs_client::Allocate;
 
 use super::Copies;
-use crate::guard::PAGE_BYTES;
+use crate::errno::Result;
+use crate::guard::{PAGE_BYTES, PARDONED_ERROR};
 use crate::wire::Reply;
 
 /// When a call began, and the kernel's size of its file then, if that is known.
@@ -39,21 +44,13 @@ impl Copies {
         Outset { time: self.host.now(), size: self.shown_size(ino) }
     }
 
-    /// What the caller would clear in place, if it were answered with `size`. Whole pages are removed instead.
-    pub(super) fn gap(&self, ino: Ino, outset: Outset, size: u64) -> Range<u64> {
+    /// Whether the caller could clear pages behind the old end, if it were answered with `size`.
+    pub(super) fn leaves_gap(&self, ino: Ino, outset: Outset, size: u64) -> bool {
         let grown = self.ledger.borrow().growth_since(ino, outset.time).filter(|_| !self.has_growth(ino));
-        match outset.size.map(|old| old.max(grown.unwrap_or(0))) {
-            Some(old) => old..old.next_multiple_of(PAGE_BYTES).min(size),
-            None => 0..size,
-        }
+        self.guard.is_open_for_reading(ino) && size > outset.size.map_or(0, |old| old.max(grown.unwrap_or(0)))
     }
 
-    pub(super) fn has_pages_in_gap(&self, ino: Ino, outset: Outset, size: u64) -> bool {
-        let gap = self.gap(ino, outset, size);
-        !gap.is_empty() && self.pages.fit(ino).min > gap.start
-    }
-
-    /// Just before the answer to a `fallocate` of `range`.
+    /// Makes the answer to a `fallocate` of `range`, which has been carried out. It must be given in the same step.
     pub async fn allocated(
         &self,
         ino: Ino,
@@ -61,28 +58,27 @@ impl Copies {
         range: Range<u64>,
         how: Allocate,
         thread: u32,
-        reply: &mut Reply,
-    ) {
-        let mut gap = if how.grow { self.gap(ino, outset, range.end) } else { 0..0 };
-        if how.grow && self.has_pages_in_gap(ino, outset, range.end) {
+        mut reply: Reply,
+    ) -> Result<Reply> {
+        if how.grow && self.leaves_gap(ino, outset, range.end) {
             self.raise_size(ino, range.end).await;
-            gap = 0..0;
         }
-        let cuts_pages = how.zero && [range.start, range.end].iter().any(|at| !at.is_multiple_of(PAGE_BYTES));
-        let mut gaps = vec![gap];
-        if cuts_pages {
-            gaps.extend(cut_ends(&range));
+        let may_get_pages = self.pages.is_writable(ino) || self.guard.is_watching(ino);
+        if how.zero && may_get_pages && self.guard.prepare_pardon(thread).await {
+            self.host.meters().add("mount_errors_pardoned", 1);
+            return Err(PARDONED_ERROR.into());
         }
-        if gaps.iter().any(|gap| !gap.is_empty()) {
-            self.pages.note_answer(ino, u64::MAX, gaps, thread, reply);
-        }
-        // Pages that have been filled since the change may already have another machine's bytes in the hole.
-        if cuts_pages && self.pages.fit(ino).min > range.start {
-            self.pages.drop_all(ino).await;
+        if how.zero && [range.start, range.end].iter().any(|at| !at.is_multiple_of(PAGE_BYTES)) {
+            self.pages.note_answer(ino, u64::MAX, cut_ends(&range).into(), thread, &mut reply);
+            // Pages that have been filled since the change may already have another machine's bytes in the hole.
+            if self.pages.fit(ino).min > range.start {
+                self.pages.drop_all(ino).await;
+            }
         }
         if how.grow {
             self.extended(ino, range.end);
         }
+        Ok(reply)
     }
 }
 

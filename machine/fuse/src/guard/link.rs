@@ -344,6 +344,11 @@ impl Guard {
         codec::decode(&self.see_done(|ticket| Order::Repeat { ticket, thread }).await).unwrap_or(false)
     }
 
+    /// Returns whether the thread has been caught. If so, its `fallocate` must be answered with [`super::PARDONED_ERROR`].
+    pub async fn prepare_pardon(&self, thread: u32) -> bool {
+        codec::decode(&self.see_done(|ticket| Order::Pardon { ticket, thread }).await).unwrap_or(false)
+    }
+
     pub fn has_thread(&self, thread: u32) -> bool {
         self.process.borrow().as_ref().is_some_and(|process| caller::belongs_to(thread, process.id))
     }

@@ -28,6 +28,7 @@ use super::handles::Handles;
 use super::hold::{Exposed, Exposure, Files, Holds, take_guards_name};
 use super::kept::drop_or_lock;
 use super::notice::Notice;
+use super::pardon::pardon_fallocate;
 use super::register::Marks;
 use super::remains::Remains;
 use super::renewal::{prepare, renew, shorten, try_inode_lock};
@@ -328,6 +329,10 @@ impl Shared {
                         true => shared.answer(ticket, true),
                         false => repeat_after_failure(thread, |it| shared.answer(ticket, it)),
                     })
+                }
+                Order::Pardon { ticket, thread } => {
+                    let shared = self.clone();
+                    self.threads.spawn(move || pardon_fallocate(thread, |it| shared.answer(ticket, it)))
                 }
                 Order::Walk { ticket, mount, start, names } => self.carry_out(ticket, move |_| {
                     walk(mount.as_ref(), start, &names).err().map(Errno::raw_os_error)

@@ -36,13 +36,13 @@ pub(super) fn repeat_after_failure(thread: u32, ready: impl FnOnce(bool)) {
 }
 
 /// For the requests that take no pointer.
-fn order(request: c_uint, thread: pid_t, data: usize) -> bool {
+pub(super) fn order(request: c_uint, thread: pid_t, data: usize) -> bool {
     // SAFETY: no memory is named.
     unsafe { libc::ptrace(request as _, thread, 0usize, data) == 0 }
 }
 
 /// `None` if the thread has ended.
-fn await_stop(thread: pid_t) -> Option<c_int> {
+pub(super) fn await_stop(thread: pid_t) -> Option<c_int> {
     let mut status = 0;
     // SAFETY: the pointer is to a local.
     let waited = unsafe { libc::waitpid(thread, &mut status, libc::__WALL) };

@@ -30,12 +30,23 @@ impl Pages {
 
     /// Drops the page that `size` cuts. [`Pages::note_answer`] must follow in the same step, or a fill could bring it back.
     pub async fn drop_new_last_page(&self, ino: Ino, size: u64) {
+        self.drop_page_at(ino, size, DIRTY_PAGE_TIME).await;
+    }
+
+    /// Before this machine lengthens a file of this `size`. The page's padding is right, unless a program has stored to it.
+    /// Whoever writes such a page clears that again, so it does not matter who has the page locked.
+    pub async fn drop_old_last_page(&self, ino: Ino, size: u64) {
+        self.drop_page_at(ino, size, LOOK_INTERVAL).await;
+    }
+
+    /// After `patience`, it is enough that the drop has reached a page which may be dirty.
+    async fn drop_page_at(&self, ino: Ino, size: u64, patience: Duration) {
         let Some(file) = self.file(ino) else { return };
         file.cuts.borrow_mut().push(size);
         scopeguard::defer!(remove_one(&file.cuts, &size));
         let is_stuck = async {
             let began = self.host.now();
-            self.host.sleep(DIRTY_PAGE_TIME).await;
+            self.host.sleep(patience).await;
             while !file.is_writable.get()
                 && (self.unanswered_fills(ino) == 0 || self.host.now() < began + FILL_TIME_MAX)
             {

@@ -7,8 +7,8 @@
 //! Before the caller has set the size, readers still go by the old one, which may be larger. They would pass on the very
 //! bytes that are about to be cleared. So no fill brings such bytes until then.
 //!
-//! An answer that raises the size makes newer kernels clear the old last page from the old size on. Another machine may
-//! have written there by the time that a slow fill reads that page. So a fill with such bytes waits for the caller too.
+//! A caller that has made a hole may clear the ends of that hole (see `copies::gaps`). Another machine may have written
+//! there by the time that a slow fill reads such a page. So a fill with such bytes waits for the caller too.
 //!
 //! The node cannot see whether a blocked thread is waiting to clear a page, or has gone on to read or map that page. So
 //! only two kinds of caller may take in a new size, and both can be followed. A thread of the guard does nothing else.
@@ -27,7 +27,7 @@ use crate::guard::PAGE_BYTES;
 struct Trim {
     /// The size that the answer has given.
     size: u64,
-    /// What the caller clears below that size, because the file has become longer or has a new hole.
+    /// What the caller clears below that size, because the file has a new hole.
     gaps: Vec<Range<u64>>,
     delivery: Delivery,
     holds_inode_lock: bool,

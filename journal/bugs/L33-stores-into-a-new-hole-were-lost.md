@@ -1,0 +1,28 @@
+# L33: stores into a hole that the mapping already showed were lost
+
+**Found by** a tester of the fixes for mappings.
+
+**How it showed.** One program punched or zeroed a range. Another on the same machine saw the zeroes in its shared mapping, and stored there. With no fault and no delay, 25 to 60% of those stores were lost, although `msync` succeeded. A local disk lost none.
+
+**Cause.** The node commits the hole, drops the file's pages and serves new fills, all before its answer. After the answer, `fuse_file_fallocate` clears or discards the pages of the range, whatever they hold by then.
+Local file systems keep faults out meanwhile. FUSE does so only for DAX.
+
+**Fix** (`fuse/copies/gaps.rs`, `fuse/guard/pardon.rs`). The kernel skips that work if the answer is an error. So the guard first catches the caller with `ptrace`, the node answers `EIO`, and the guard changes the call's result to success before the program runs again.
+The node has already dropped the older pages, and raised the size if the call does so. No fill waits or fails. This is done if the file has had pages or may be mapped for writing.
+The same loss behind a lengthening is cured by the fix of [L32](L32-a-lengthening-cleared-its-new-last-page.md).
+
+**Tried, and undone.**
+- *Catching the caller only once the file has had a page.* That would spare programs that never map their files. But stores into a file's first hole were lost in 5 rounds of 40.
+- *Holding that first hole's fills until the caller has finished.* The caller waits for their pages, so they must fail and be repeated, and then it meets them again. The call stalled, and stores were still lost in 14 rounds of 120.
+
+**Test.** `kernel/stores_into_new_holes.py`, which lost 16 to 203 stores at each place of a hole before. `in_new_files` is the case of the first hole, and `amid_signals` checks that no signal lets the error through.
+
+**Cost.** Each such call takes a trip to the guard and a stop of its thread. With a store before each, a punch took 6 ms where it took 3 ms, on a busy host. No format changes. By the code:
+- It raises no `inotify` event, since the kernel takes it to have failed.
+- If the guard is killed between the catch and the stop, the program gets `EIO` for a hole that has been made.
+- No other tracer can take the thread in that moment, so a hold that begins just then misses it, as it does a repetition ([W10](W10-failed-fills.md)).
+
+## What is left
+A caller that the guard cannot catch gets a plain answer, and the loss remains. A thread has only one tracer, a worker of io_uring or of a loop device never returns to a program, and the guard changes only the registers of x86-64.
+`MADV_REMOVE` can make several holes in one call, and an error would end it after the first. `by_madvise` shows that form. Holding the fills instead is the second attempt above, and what gave [H19](H19-a-punch-waited-for-fills.md) its stalls.
+By the code, the loss also remains if a file is first opened for reading and writing after the answer, and is mapped and stored to before the caller has finished.
