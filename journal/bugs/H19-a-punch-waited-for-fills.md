@@ -12,7 +12,7 @@ The drop passes over the pages of waiting fills. But the kernel sends only 128 r
 **Fix** (`fuse/copies/gaps.rs`). The caller clears only the parts of the two pages at the ends of its range. It drops the pages between them, as it does for a hole that ends on pages. So only fills of those two wait now.
 The slowest punches of the three loads then took 0.05 s, 0.4 s and 16 s. The last took as long without L31's second fix.
 
-**Test.** `only_the_ends_of_a_hole_are_gaps` checks the ranges. The loads were run by hand, once each, and no test repeats them. **Cost.** None is known. No format changes.
+**Test.** `only_the_ends_of_a_hole_are_gaps` checks the ranges. `kernel/wide_punch_beside_a_writer.py` is the load with 20 readers, and fails with the whole range as a gap. **Cost.** None is known. No format changes.
 
 ## What is left
 *Not tried.* Waiting fills can still take all the kernel's room, if 128 of them lie at the ends of unfinished punches, or if `max_background` has been lowered.
