@@ -125,10 +125,11 @@ impl Progress {
             progress.nodes_without_room.extend(report.repair_lacks_room.then_some(node));
             progress.shards_without_room =
                 progress.shards_without_room.saturating_add(report.shards_without_room);
-            let Space { capacity_bytes, usable_bytes, used_bytes, .. } = report.space;
-            progress.usable_bytes = progress.usable_bytes.saturating_add(usable_bytes);
-            progress.live_bytes = progress.live_bytes.saturating_add(used_bytes);
+            let counted = report.space.counted_for(map.members[node].standing);
+            progress.usable_bytes = progress.usable_bytes.saturating_add(counted.usable_bytes);
+            progress.live_bytes = progress.live_bytes.saturating_add(counted.used_bytes);
             garbage_bytes = garbage_bytes.saturating_add(report.garbage.bytes);
+            let Space { capacity_bytes, used_bytes, .. } = report.space;
             let is_shrunk = report.is_store_open && capacity_bytes < map.members[node].capacity_bytes;
             if is_shrunk && used_bytes >= capacity_bytes {
                 progress.nodes_squeezed.push(*node);

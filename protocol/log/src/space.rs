@@ -145,7 +145,7 @@ impl Log {
 
     fn configured_bytes(&self) -> f64 {
         let map = self.0.view.map();
-        let members = map.members.values().filter(|member| member.standing != Standing::Lost);
+        let members = map.members.values().filter(|member| member.standing == Standing::Serving);
         members.map(|member| member.capacity_bytes as f64).sum()
     }
 

@@ -3,7 +3,7 @@
 use larkfs_base::{NodeId, ShardId};
 use serde::{Deserialize, Serialize};
 
-use crate::Readability;
+use crate::{Readability, Standing};
 
 /// What a node tells the council of itself.
 #[derive(Debug, Clone, Copy, Default, PartialEq, Eq, Serialize, Deserialize)]
@@ -91,6 +91,19 @@ impl Space {
         let [used_bytes, metadata_bytes] =
             [self.used_bytes, self.metadata_bytes].map(|bytes| bytes.saturating_sub(self.margin_bytes));
         Space { used_bytes, metadata_bytes, margin_bytes: 0, ..self }
+    }
+
+    /// What one node's disk adds to the sum for the cluster. Only a node that serves is given new data, so no other has
+    /// room to offer. What a draining node still holds needs room on the rest.
+    pub fn counted_for(self, standing: Standing) -> Space {
+        match standing {
+            Standing::Serving => self,
+            Standing::Draining => {
+                let Space { used_bytes, metadata_bytes, margin_bytes, owed_bytes, freed_bytes, .. } = self;
+                Space { used_bytes, metadata_bytes, margin_bytes, owed_bytes, freed_bytes, ..Space::default() }
+            }
+            Standing::Joining | Standing::Lost => Space::default(),
+        }
     }
 
     /// What users' files may take, if they are counted as stripes of full width.

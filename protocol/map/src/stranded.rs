@@ -14,9 +14,9 @@ pub fn full_width(map: &ClusterMap) -> usize {
     slots.saturating_sub(PARITY_FRAGMENTS).min(usize::from(map.data_fragments_max)).max(1)
 }
 
-/// [`Space::stranded_bytes`] of the nodes that are up. `space_of` gives what a node has last reported.
+/// [`Space::stranded_bytes`] of the serving nodes that are up. `space_of` gives what a node has last reported.
 pub fn stranded_bytes(map: &ClusterMap, space_of: impl Fn(NodeId) -> Option<Space>) -> u64 {
-    let members = || map.members.iter().filter(|(_, member)| member.standing != Standing::Lost);
+    let members = || map.members.iter().filter(|(_, member)| member.standing == Standing::Serving);
     let heard: Space = members().filter_map(|(&node, _)| space_of(node)).sum();
     let usable_share = heard.usable_bytes as f64 / heard.configured_bytes.max(1) as f64;
     // A node that is down still has its share of every stripe. One that has not reported is taken to be like the rest.
