@@ -13,7 +13,7 @@ use std::time::Duration;
 use anyhow::{Result, anyhow, bail};
 use larkfs_base::Ino;
 use larkfs_map::Petition;
-use larkfs_operator::Place;
+use larkfs_operator::{Bookmarks, Place};
 use nix::sys::socket::getsockopt;
 use nix::sys::socket::sockopt::PeerCredentials;
 use serde::de::DeserializeOwned;
@@ -38,6 +38,7 @@ pub enum Request {
     Warm { ino: Ino, offset: u64, everywhere: bool },
     Check(Place),
     RemoveDangling(Place),
+    Unreadable(Option<Bookmarks>),
     AcceptLosses,
     Mendings,
     Refound { gone: Vec<String>, is_confirmed: bool },

@@ -83,7 +83,8 @@ impl Seat {
             // Nobody can use the room of a node that is down, and its last report still counts what has been deleted
             // since. Its shards are reported by their new managers.
             let of_those_up = reports.iter().filter(|&(&node, _)| map.is_up(node));
-            let counted = |(node, filed): (&NodeId, &Filed)| filed.report.space.counted_for(map.members[node].standing);
+            let counted =
+                |(node, filed): (&NodeId, &Filed)| filed.report.space.counted_for(map.members[node].standing);
             let sum = of_those_up.clone().map(counted).sum();
             let space_of = |node| Some(reports.get(&node)?.report.space).filter(|it| it.configured_bytes > 0);
             self.space.set((now, Space { stranded_bytes: stranded_bytes(map, space_of), ..sum }));

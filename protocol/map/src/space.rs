@@ -100,7 +100,14 @@ impl Space {
             Standing::Serving => self,
             Standing::Draining => {
                 let Space { used_bytes, metadata_bytes, margin_bytes, owed_bytes, freed_bytes, .. } = self;
-                Space { used_bytes, metadata_bytes, margin_bytes, owed_bytes, freed_bytes, ..Space::default() }
+                Space {
+                    used_bytes,
+                    metadata_bytes,
+                    margin_bytes,
+                    owed_bytes,
+                    freed_bytes,
+                    ..Space::default()
+                }
             }
             Standing::Joining | Standing::Lost => Space::default(),
         }

@@ -46,7 +46,15 @@ pub struct Place {
 #[derive(Debug, Clone, PartialEq, Serialize, Deserialize)]
 pub struct Finding {
     pub name: Name,
+    pub entry: Entry,
     pub condition: Condition,
+}
+
+impl Finding {
+    /// Whether it is a directory whose names cannot be listed for now.
+    pub fn hides_files(&self) -> bool {
+        self.entry.kind == Kind::Directory && self.condition == Condition::Unavailable
+    }
 }
 
 /// One page of one directory.
@@ -107,7 +115,7 @@ impl Operator {
                         self.set_name(&Link { dir: place.dir, name: name.clone() }, Some(entry), None)
                             .await?;
                     }
-                    checked.findings.push(Finding { name, condition });
+                    checked.findings.push(Finding { name, entry, condition });
                 }
             }
         }

@@ -8,6 +8,7 @@
 //! | `survey`, `activity` | `nodes`, `top` and the dashboard |
 //! | `inspect` | reading a shard without tokens |
 //! | `check` | `fsck` |
+//! | `unreadable` | the files that `fsck` and `accept-loss` must not miss |
 //! | `accept` | `accept-loss` |
 //! | `names` | making names and inodes agree after a restore |
 //! | `locate`, `warm` | `where` and `warm` |
@@ -19,6 +20,7 @@ mod inspect;
 mod locate;
 mod names;
 mod survey;
+mod unreadable;
 mod warm;
 
 use std::cell::RefCell;
@@ -42,6 +44,7 @@ pub use check::{Checked, Condition, Finding, Place};
 pub use locate::{Cached, Location, Stripe};
 pub use names::{Mendings, Mismatch};
 pub use survey::{BusyFile, NodeState, NodeSummary, Survey, Vitals};
+pub use unreadable::{Bookmarks, Unreadable};
 pub use warm::Warmed;
 
 const CALLS_AT_ONCE_MAX: usize = 128;
@@ -89,6 +92,7 @@ impl Operator {
             mendings: Rc::default(),
         };
         operator.serve_inspections();
+        operator.serve_losses();
         operator.serve_acceptance();
         operator.start_mending_names();
         operator.serve_vitals();

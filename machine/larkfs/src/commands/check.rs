@@ -1,12 +1,13 @@
 //! `larkfs fsck`: walks the whole tree, a few directories at a time, and names what is not safe.
 
+use std::collections::BTreeSet;
 use std::ffi::OsStr;
 use std::os::unix::ffi::OsStrExt;
 use std::path::{Path, PathBuf};
 
 use anyhow::{Context, Result};
 use larkfs_base::Ino;
-use larkfs_operator::{Checked, Condition, Place};
+use larkfs_operator::{Checked, Condition, Place, Unreadable};
 use serde::Serialize;
 
 use super::{Exit, Via, printable, progress_bar, word};
@@ -16,6 +17,8 @@ use crate::units::{counted, size};
 const PAGES_AT_ONCE_MAX: usize = 8;
 /// Reduced redundancy is only counted beyond this. Worse is always named.
 const REDUCED_NAMED_MAX: u64 = 100;
+/// The tree is walked again for unreadable files that were moved out of a walk's way, but not for ever.
+const WALKS_MAX: usize = 3;
 
 #[derive(Default, Serialize)]
 pub struct Report {
@@ -24,11 +27,20 @@ pub struct Report {
     reduced_redundancy: u64,
     unreadable: u64,
     pub findings: Vec<Finding>,
+    /// Files that cannot be read either, and that no walk has met.
+    pub unnamed: u64,
+    /// Shards that could not be asked for such files.
+    pub shards_silent: u64,
+    /// Set if a directory could not be listed. It stands for all that is below it.
+    #[serde(skip)]
+    is_partial: bool,
 }
 
 #[derive(Serialize)]
 pub struct Finding {
     pub path: String,
+    #[serde(skip)]
+    pub ino: Ino,
     pub condition: Condition,
 }
 
@@ -40,13 +52,49 @@ impl Finding {
 }
 
 pub fn run(via: &Via) -> Result<Exit> {
-    let report = walk(via, Request::Check)?;
+    let report = check_all(via)?;
     via.print(&report, describe)?;
-    Ok(match (report.unreadable, report.reduced_redundancy) {
+    Ok(match (report.unreadable + report.unnamed + report.shards_silent, report.reduced_redundancy) {
         (0, 0) => Exit::Ok,
         (0, _) => Exit::Warning,
         _ => Exit::Critical,
     })
+}
+
+/// Names or counts every file that the shards know to be unreadable, whatever is moved meanwhile.
+pub fn check_all(via: &Via) -> Result<Report> {
+    walk_until_all_are_met(|| walk(via, Request::Check), || on_record(via))
+}
+
+fn walk_until_all_are_met(
+    mut walk: impl FnMut() -> Result<Report>,
+    on_record: impl Fn() -> Result<Unreadable>,
+) -> Result<Report> {
+    let is_unreadable = |finding: &Finding| finding.condition > Condition::ReducedRedundancy;
+    let mut report = walk()?;
+    for walks in 1.. {
+        let Unreadable { files, shards_silent, .. } = on_record()?;
+        let met = BTreeSet::from_iter(report.findings.iter().filter(|it| is_unreadable(it)).map(|it| it.ino));
+        let missed = &files - &met;
+        (report.unnamed, report.shards_silent) = (missed.len() as u64, shards_silent);
+        if missed.is_empty() || report.is_partial || walks == WALKS_MAX {
+            break;
+        }
+        let found = walk()?.findings.into_iter().filter(|it| is_unreadable(it) && missed.contains(&it.ino));
+        found.for_each(|finding| report.add(finding));
+    }
+    report.findings.sort_by(|a, b| (a.condition, &a.path).cmp(&(b.condition, &b.path)));
+    Ok(report)
+}
+
+fn on_record(via: &Via) -> Result<Unreadable> {
+    let mut all: Unreadable = via.ask(Request::Unreadable(None))?;
+    while !all.next.is_empty() {
+        let step: Unreadable = via.ask(Request::Unreadable(Some(all.next)))?;
+        all.files.extend(step.files);
+        (all.shards_silent, all.next) = (all.shards_silent + step.shards_silent, step.next);
+    }
+    Ok(all)
 }
 
 /// `check` makes the request for one page.
@@ -64,7 +112,6 @@ pub fn walk(via: &Via, check: fn(Place) -> Request) -> Result<Report> {
         bar.set_length(bar.position() + pending.len() as u64);
     }
     bar.finish_and_clear();
-    report.findings.sort_by(|a, b| (a.condition, &a.path).cmp(&(b.condition, &b.path)));
     Ok(report)
 }
 
@@ -90,7 +137,9 @@ impl Report {
         self.names += page.names;
         self.bytes += page.bytes;
         for finding in page.findings {
+            self.is_partial |= finding.hides_files();
             self.add(Finding {
+                ino: finding.entry.ino,
                 path: printable(&path_of(finding.name.as_bytes())),
                 condition: finding.condition,
             });
@@ -111,9 +160,21 @@ impl Report {
     }
 }
 
+/// One line of a listing, or nothing if there are none.
+pub fn describe_unnamed(count: u64) -> Option<String> {
+    let reason = "kept being moved, have no name, or are below a directory that cannot be read";
+    (count > 0).then(|| format!("unreadable files that could not be named: {count}. They {reason}\n"))
+}
+
 fn describe(report: &Report) -> String {
-    let findings = report.findings.iter().map(Finding::line);
-    let verdict = match (report.unreadable, report.reduced_redundancy) {
+    let findings = report.findings.iter().map(Finding::line).chain(describe_unnamed(report.unnamed));
+    let verdict = match (report.unreadable + report.unnamed, report.reduced_redundancy) {
+        (0, _) if report.shards_silent > 0 => {
+            format!(
+                "{} did not answer, so some files may be unreadable",
+                counted(report.shards_silent, "shard")
+            )
+        }
         (0, 0) => "all safe".into(),
         (unreadable, reduced) => format!("{unreadable} cannot be read, {reduced} have reduced redundancy"),
     };
@@ -123,4 +184,38 @@ fn describe(report: &Report) -> String {
         counted(report.names, "name"),
         size(report.bytes)
     )
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    /// The shards have files 1 and 2 on record as lost, and each walk meets the given ones.
+    fn checked(walks: &[&[u64]]) -> String {
+        let mut walks = walks.iter();
+        let walk = || {
+            let mut report = Report::default();
+            for &number in *walks.next().expect("it walks no more than it must") {
+                report.add(Finding {
+                    path: format!("/{number}"),
+                    ino: Ino(number),
+                    condition: Condition::Lost,
+                });
+            }
+            Ok(report)
+        };
+        let on_record = || Ok(Unreadable { files: [Ino(1), Ino(2)].into(), ..Unreadable::default() });
+        describe(&walk_until_all_are_met(walk, on_record).unwrap())
+    }
+
+    #[test]
+    fn a_lost_file_that_one_walk_misses_is_named_by_another() {
+        assert_eq!(checked(&[&[2], &[], &[1, 2]]), checked(&[&[1, 2]]));
+    }
+
+    #[test]
+    fn lost_files_that_every_walk_misses_are_counted() {
+        let text = checked(&[&[], &[], &[]]);
+        assert!(text.contains("could not be named: 2") && text.contains("2 cannot be read"), "{text}");
+    }
 }

@@ -12,7 +12,7 @@ use larkfs_operator::{Acceptance, Condition, Mendings, Mismatch, NodeState, Node
 use serde::Serialize;
 
 use self::waiting::explained;
-use super::check::{Finding, walk};
+use super::check::{Finding, check_all, describe_unnamed, walk};
 use super::{Exit, Via, members, printable, word};
 use crate::control::Request;
 use crate::units::counted;
@@ -37,6 +37,8 @@ struct Report {
     nodes: Vec<String>,
     /// A directory stands for all that is below it.
     files: Vec<Finding>,
+    /// How many more cannot be read, and were not found by any name.
+    files_unnamed: u64,
     /// Set unless the command has seen the end of all copying back. No file is then listed as `lost` by a run with `--yes`.
     files_may_come_back: bool,
     /// The files whose names have been mended since the nodes started.
@@ -50,16 +52,18 @@ struct Report {
 /// The files that cannot be read.
 struct Naming {
     files: Vec<Finding>,
+    unnamed: u64,
     is_final: bool,
 }
 
 impl Naming {
     /// An operator deletes what is called lost, so a file that may yet come back is only called unavailable.
-    fn new(mut files: Vec<Finding>, is_final: bool) -> Naming {
-        for file in files.iter_mut().filter(|file| !is_final && file.condition == Condition::Lost) {
+    fn after_acceptance(mut self, is_final: bool) -> Naming {
+        self.is_final &= is_final;
+        for file in self.files.iter_mut().filter(|file| !self.is_final && file.condition == Condition::Lost) {
             file.condition = Condition::Unavailable;
         }
-        Naming { files, is_final }
+        self
     }
 }
 
@@ -79,12 +83,13 @@ pub fn run(via: &Via, gone: &[String], is_confirmed: bool) -> Result<Exit> {
     );
     let nodes = nodes_to_write_off(via, gone)?;
     // A dry run waits for nothing, and shows what `fsck` would.
-    let mut naming = unreadable_files(via).map(|files| Naming { files, is_final: false });
+    let mut naming = unreadable_files(via).map(|naming| Naming { is_final: false, ..naming });
     // The check itself may have met a loss that nobody knew of.
     let mut status: Status = via.ask(Request::Status)?;
     let is_harmed = |status: &Status| matches!(status.health, Verdict::Lost | Verdict::Unavailable);
     // An earlier run may have accepted their loss, and ended before it knew which of them would come back.
-    let has_lost = naming.iter().flat_map(|it| &it.files).any(|file| file.condition >= Condition::Lost);
+    let has_lost = unnamed(&naming) > 0
+        || naming.iter().flat_map(|it| &it.files).any(|file| file.condition >= Condition::Lost);
     // Nodes that are named are given up even if no file needs them, so that they cannot come back as a later cluster.
     let accepted = is_confirmed
         && (is_harmed(&status) || has_lost || !gone.is_empty() || has_waiting_stand_in(via, &nodes)?);
@@ -93,13 +98,14 @@ pub fn run(via: &Via, gone: &[String], is_confirmed: bool) -> Result<Exit> {
         naming = accept_and_name_files(via);
         status = await_verdict(via)?;
     }
-    let exit = if is_harmed(&status) { Exit::Critical } else { Exit::Ok };
+    let exit = if is_harmed(&status) || unnamed(&naming) > 0 { Exit::Critical } else { Exit::Ok };
     let report = Report {
         accepted,
         council: None,
         nodes: nodes.iter().map(|node| format!("{} ({})", node.name, node.id)).collect(),
         error: naming.as_ref().err().map(|error| format!("{error:#}")),
         files_may_come_back: may_come_back(&naming),
+        files_unnamed: unnamed(&naming),
         files: naming.map(|it| it.files).unwrap_or_default(),
         mended: via.ask(Request::Mendings).unwrap_or_default(),
         health: status.health,
@@ -124,13 +130,18 @@ fn refound(via: &Via, refounding: Refounding, accepted: bool) -> Result<Exit> {
         council: Some(refounding),
         error: naming.as_ref().err().map(|error| format!("{error:#}")),
         files_may_come_back: may_come_back(&naming),
+        files_unnamed: unnamed(&naming),
         files: naming.map(|it| it.files).unwrap_or_default(),
         mended: via.ask(Request::Mendings).unwrap_or_default(),
         health,
         concerns,
     };
     via.print(&report, describe)?;
-    Ok(if health >= Verdict::Unavailable { Exit::Critical } else { Exit::Ok })
+    Ok(if health >= Verdict::Unavailable || report.files_unnamed > 0 { Exit::Critical } else { Exit::Ok })
+}
+
+fn unnamed(naming: &Result<Naming>) -> u64 {
+    naming.as_ref().map_or(0, |it| it.unnamed)
 }
 
 fn may_come_back(naming: &Result<Naming>) -> bool {
@@ -158,11 +169,11 @@ fn has_waiting_stand_in(via: &Via, old: &[NodeSummary]) -> Result<bool> {
     Ok(members::survey(via)?.iter().any(|node| !node.forgotten && node.slots == 0 && replaces_old(node)))
 }
 
-fn unreadable_files(via: &Via) -> Result<Vec<Finding>> {
-    let checked = explained(via, "checking every file", || walk(via, Request::Check));
-    let mut findings = checked.context("cannot name the files")?.findings;
-    findings.retain(|finding| finding.condition > Condition::ReducedRedundancy);
-    Ok(findings)
+fn unreadable_files(via: &Via) -> Result<Naming> {
+    let mut checked =
+        explained(via, "checking every file", || check_all(via)).context("cannot name the files")?;
+    checked.findings.retain(|finding| finding.condition > Condition::ReducedRedundancy);
+    Ok(Naming { files: checked.findings, unnamed: checked.unnamed, is_final: checked.shards_silent == 0 })
 }
 
 /// The files are named after the last acceptance that found anything, so no loss is accepted without being named.
@@ -170,10 +181,10 @@ fn accept_and_name_files(via: &Via) -> Result<Naming> {
     for _ in 0..NAMINGS_MAX {
         // What counts is the state before the walk, since a file may come back just after it has been looked at.
         let before = explained(via, "waiting for every shard to check its files and names", || accept(via))?;
-        let files = unreadable_files(via)?;
+        let naming = unreadable_files(via)?;
         let after @ Acceptance { segments, are_names_pending, .. } = via.ask(Request::AcceptLosses)?;
         if segments == 0 {
-            if files.iter().any(|file| file.condition == Condition::Dangling) {
+            if naming.files.iter().any(|file| file.condition == Condition::Dangling) {
                 ensure!(
                     !are_names_pending,
                     "the names cannot be mended until every shard answers: run this again then"
@@ -181,7 +192,7 @@ fn accept_and_name_files(via: &Via) -> Result<Naming> {
                 explained(via, "removing the names that lead nowhere", || walk(via, Request::RemoveDangling))
                     .context("cannot remove the names that lead nowhere")?;
             }
-            return Ok(Naming::new(files, before.is_final() && after.is_final()));
+            return Ok(naming.after_acceptance(before.is_final() && after.is_final()));
         }
     }
     bail!("more losses keep being found: run this again once no more machines go down")
@@ -248,9 +259,12 @@ fn describe(report: &Report) -> String {
         report.council.as_ref().map(|it| council::describe(it, report.accepted)).unwrap_or_default();
     text += &describe_mendings(&report.mended);
     text.extend(report.files.iter().map(Finding::line));
+    text.extend(describe_unnamed(report.files_unnamed));
     text += &match &report.error {
         Some(error) => format!("{error}\n"),
-        None => format!("{} cannot be read\n", counted(report.files.len() as u64, "name")),
+        None => {
+            format!("{} cannot be read\n", counted(report.files.len() as u64 + report.files_unnamed, "name"))
+        }
     };
     if report.accepted && report.files.iter().any(|file| file.condition == Condition::Dangling) {
         text += "the dangling names led nowhere, and have been removed\n";
@@ -278,6 +292,9 @@ fn describe(report: &Report) -> String {
         }
         (true, false) if report.error.is_some() => {
             "the loss so far is accepted. Delete nothing yet, and run this again once status says ok"
+        }
+        (true, false) if report.files_unnamed > 0 => {
+            "the loss so far is accepted, but not all of its files have been named. Delete nothing yet, and run this again"
         }
         (true, false) if report.files.is_empty() => "no file needs those disks",
         (true, false) if report.files_may_come_back => {
@@ -307,13 +324,17 @@ mod tests {
     #[test]
     fn a_file_is_called_lost_and_fit_to_delete_only_once_nothing_more_can_come_back() {
         let printed = |round: Acceptance, health| {
-            let file = Finding { path: "/scene".into(), condition: Condition::Lost };
-            let naming = Ok(Naming::new(vec![file], round.is_final()));
+            let file =
+                Finding { path: "/scene".into(), ino: larkfs_base::Ino(2), condition: Condition::Lost };
+            let naming =
+                Ok(Naming { files: vec![file], unnamed: 0, is_final: true }
+                    .after_acceptance(round.is_final()));
             describe(&Report {
                 accepted: true,
                 council: None,
                 nodes: Vec::new(),
                 files_may_come_back: may_come_back(&naming),
+                files_unnamed: unnamed(&naming),
                 files: naming.map(|it| it.files).unwrap_or_default(),
                 mended: Mendings::default(),
                 error: None,

@@ -38,6 +38,7 @@ async fn carry_out(node: Option<Node>, rpc: &Rpc, bridge: &Bridge, request: Requ
         Request::Warm { ino, offset, everywhere } => json!(operator()?.warm(ino, offset, everywhere).await),
         Request::Check(place) => json!(operator()?.check(place).await?),
         Request::RemoveDangling(place) => json!(operator()?.remove_dangling(place).await?),
+        Request::Unreadable(from) => json!(operator()?.unreadable(from).await),
         Request::AcceptLosses => json!(operator()?.accept_losses().await),
         Request::Mendings => json!(operator()?.mendings().await),
         Request::Refound { gone, is_confirmed } => json!(match node() {
