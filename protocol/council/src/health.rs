@@ -227,15 +227,28 @@ impl Health {
             let nodes = names(map, &progress.nodes_squeezed);
             health.concerns.push(format!("something else has filled the disk of: {nodes}"));
         }
+        // Machines that are up count towards the cluster's size, though they may keep nothing. Without them, the rest may
+        // be too few to keep metadata as often as a cluster of this size should.
+        let is_drained = |node: &NodeId| map.members[node].standing == Standing::Draining && map.is_up(*node);
+        let drained: Vec<NodeId> = map.members.keys().copied().filter(is_drained).collect();
+        let working = working_count(map);
+        let lacks_voters =
+            voter_count(working) < voter_count(working + progress.held_back.len() + drained.len());
+        if lacks_voters && !drained.is_empty() {
+            let concern = format!(
+                "only {working} serving machines are up, too few to do without two of them, and these are drained: {}. \
+                 Stop and forget those once `larkfs drain` has ended, cancel a drain, or add a machine",
+                names(map, &drained)
+            );
+            health.raise(Verdict::Degraded, concern);
+        }
         if !progress.held_back.is_empty() {
             let nodes = names(map, &progress.held_back);
             let concern = format!(
                 "machines that have come up with empty disks get no duties yet, in case their old disks were only \
                  not mounted: {nodes}. Mount those, or if they are gone, run `larkfs accept-loss --yes`"
             );
-            // Without them, the rest may be too few to keep metadata as often as a cluster of this size should.
-            let working = working_count(map);
-            match voter_count(working) < voter_count(working + progress.held_back.len()) {
+            match lacks_voters {
                 true => health.raise(Verdict::Degraded, concern),
                 false => health.concerns.push(concern),
             }
