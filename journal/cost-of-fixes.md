@@ -20,6 +20,10 @@ The builds were release builds without link-time optimisation, of `d214d2e` and 
 
 The last column is reasoned: no fix was timed by itself. Later commits were not timed, and nor were the peak or anything on capped links.
 
+## The operator's tools
+These were not measured. `df` counts data twice while a drain copies it (B13). Three or four serving machines are `degraded` while drained ones that are up make them five (B14).
+`fsck` and `accept-loss` ask every shard for its records of losses, which takes a new call, and walk the tree up to three times if they have missed an unreadable file (W31).
+
 ## The later fixes
 The same set-up then timed `93debf7` against `2cda328`, which adds the lists of writers, the holds, the detours and the rules for room. Again each ran three times in turn, and the figures are milliseconds.
 

@@ -107,6 +107,7 @@ The *first audit of the code* is the [hostile reading of `d214d2e`](../open-bugs
 - [W29](W29-a-sparse-archive-missed-stores.md): `tar --sparse` archived zeroes for a file with unsaved stores.
 - [W30](W30-a-save-is-dated-before-it-was-seen.md): A save is dated before other machines could see it.
 - [W33](W33-close-moves-the-change-time.md): `close` moves a file's change time.
+- [W31](W31-fsck-missed-files-that-were-moved.md): `fsck` and `accept-loss` missed lost files that were moved during their walk.
 
 ## Other promises
 - [B1](B1-status-better-than-the-truth.md): Status said better than the truth.
@@ -121,6 +122,8 @@ The *first audit of the code* is the [hostile reading of `d214d2e`](../open-bugs
 - [B10](B10-congestion-kept-two-nodes-off-duty.md): A congested network kept its first witnesses off duty.
 - [B11](B11-a-frame-that-was-rendered-again-was-held-back.md): A frame that had been rendered again was held back on the machine that first failed.
 - [B12](B12-memory-beyond-the-allowance.md): A node takes more memory than its cache and 300 MiB.
+- [B13](B13-df-offered-the-disks-of-drained-machines.md): `df` offered the disks of drained machines.
+- [B14](B14-ok-with-one-of-five-drained.md): Status said `ok` with one of five machines drained.
 
 ## Checks
 - [T1](T1-the-simulators-excuses.md): The checks excused more than the promises do.

@@ -1,0 +1,15 @@
+# B14: status said `ok` with one of five machines drained
+
+**Found by** a tester of the operator's tools.
+
+**How it showed.** One of five machines was drained and stayed on. Status said `ok` and `safe`, with 5 of 5 up. With two others stopped, no shard had a majority, and 16 of 20 reads waited. Nothing was lost.
+
+**Cause.** With four serving machines, the council and the shards have too few voters to do without two. Since [B1](B1-status-better-than-the-truth.md), status has said `degraded` if machines that are held back from joining make that difference.
+It did not if drained ones made it.
+
+**Fix.** Both kinds now count, and status names the drained machines. One that is off does not count: status shows it as down, and it is one of the two that the promise allows.
+Retiring a machine does not wait for `ok`, which returns once the machine has been stopped.
+
+**Test.** `five_machines_are_not_ok_while_one_of_them_is_drained_but_it_can_be_retired` in `protocol/node/tests/simulated/status.rs`.
+
+**Cost.** A cluster with three or four serving machines says `degraded` for as long as drained machines bring those that are up to five or more. A script that retires one of five must wait for `larkfs drain` to end, and not for `ok`, before it stops that machine.

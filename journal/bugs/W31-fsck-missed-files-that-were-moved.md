@@ -1,0 +1,19 @@
+# W31: `fsck` and `accept-loss` missed lost files that were moved during their walk
+
+**Found by** a tester of the operator's tools.
+
+**How it showed.** Five files in one directory were lost. During the walk, a user moved that directory from a part of the tree that had not been walked to one that had.
+`fsck` said "all safe", and `accept-loss --yes` said "no file needs those disks". Both exited with 0, and all five files gave `EIO`.
+
+**Cause.** The walk goes by names and holds nothing still. It also missed a file that was renamed between its two looks, or to an earlier page of a large directory.
+
+**Fix.** After the walk, the commands ask every shard which files point to segments that it has on record as lost or unavailable (`operator/unreadable.rs`). That list goes by inode numbers, which no rename changes.
+If the walk has not met them all, the tree is walked again, three times at most. Files that have still not been met are counted in the output (`unnamed`, or `files_unnamed` for `accept-loss`), and the command exits with 2.
+There is no second walk while a directory is unavailable, since the files may be below it. If a shard does not answer, `fsck` does not say "all safe", and `accept-loss` calls no file fit to delete.
+
+**What is left.** The walk can still pass by a moved file of whose harm no shard has a record: one that only has reduced redundancy, or whose loss no read, repair, verification or scrub has met yet.
+A path is the one that the file had when it was met.
+
+**Test.** `operations/moved_during_check.py`, for both commands, and the tests in `machine/larkfs/src/commands/check.rs`.
+
+**Cost.** One more call to each shard for every 32 records of losses, and up to two more walks if an unreadable file was missed. The wire format has a new call, `ListLosses`, and was recorded again under its number, which has not been released.
