@@ -103,6 +103,7 @@ The *first audit of the code* is the [hostile reading of `d214d2e`](../open-bugs
 - [W24](W24-reads-under-a-lost-lock.md): The holder of a lost lock read other files with no error.
 - [W25](W25-bytes-cleared-in-a-pipe.md): Appended bytes were cleared in a pipe by an earlier truncation.
 - [W26](W26-a-late-lock-hid-old-files.md): A lock that was granted as its lease ended hid files that nobody had changed.
+- [W27](W27-a-moved-directory-was-shown-empty.md): A directory that was moved just as another machine replaced or removed it was shown empty there.
 - [W28](W28-a-read-into-a-mapping-gave-ebadf.md): A read into a shared mapping gave `EBADF`.
 - [W29](W29-a-sparse-archive-missed-stores.md): `tar --sparse` archived zeroes for a file with unsaved stores.
 - [W30](W30-a-save-is-dated-before-it-was-seen.md): A save is dated before other machines could see it.

@@ -43,6 +43,7 @@ mod sleep;
 mod system_call;
 mod tree;
 mod users;
+mod victims;
 mod wire;
 mod write_behind;
 

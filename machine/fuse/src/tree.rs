@@ -124,6 +124,11 @@ impl Tree {
         self.table.borrow().get(ino).is_some_and(|it| it.state != State::Placed || it.location != *location)
     }
 
+    /// The directory that the kernel has under a name.
+    pub fn occupant(&self, location: &Location) -> Option<Ino> {
+        self.table.borrow().occupant(location)
+    }
+
     /// Notes an answer about a name. The answer gives the kernel `directory`, or else something that is no directory.
     /// `delivery` is called only if the answer concerns the tree.
     pub fn answer(

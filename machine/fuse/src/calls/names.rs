@@ -1,7 +1,9 @@
 //! Requests that find, make, move and remove names.
 
 use larkfs_base::{Bytes, Ino};
-use larkfs_client::{Attr, Caller, Kind, Lookup, Name, Named, NewInode, SetAttr, Stat, Unlinked};
+use larkfs_client::{
+    Attr, Caller, Entry, Kind, Lookup, Name, Named, NewInode, Refusal, SetAttr, Stat, Unlinked,
+};
 use rustix::io::Errno;
 
 use super::Server;
@@ -37,6 +39,7 @@ impl Server {
             let Lookup::Found(Named { stat: Stat { attr, .. }, .. }) =
                 self.client.by(thread).lookup(dir, &name).await?
             else {
+                self.victims.borrow_mut().note_lookup(thread, place, None);
                 self.push_lookup(&mut reply, thread, &question, None);
                 return Ok(reply);
             };
@@ -46,7 +49,11 @@ impl Server {
             }
             let is_directory = attr.kind == Kind::Directory;
             let may_have_moved = match is_directory {
-                true => is_in_double || self.tree.is_elsewhere(attr.ino, &question.location),
+                true => {
+                    is_in_double
+                        || self.tree.is_elsewhere(attr.ino, &question.location)
+                        || self.is_last_try_of_rename(thread, &name)
+                }
                 false => {
                     let moves = self.moves.borrow();
                     // A name under which the kernel was given only a double is not remembered as the file's.
@@ -84,6 +91,8 @@ impl Server {
                 );
             }
             self.note_found(thread, &attr);
+            let found = (number == attr.ino).then_some(Entry { ino: attr.ino, kind: attr.kind });
+            self.victims.borrow_mut().note_lookup(thread, place, found);
             if number == attr.ino {
                 self.push_lookup(&mut reply, thread, &question, Some(&attr));
             } else {
@@ -93,6 +102,11 @@ impl Server {
             }
             return Ok(reply);
         }
+    }
+
+    /// Whether the thread may be looking up the victim of a `rename` that the kernel will not repeat again.
+    fn is_last_try_of_rename(&self, thread: u32, name: &[u8]) -> bool {
+        self.victims.borrow().is_sent_back(thread, name) && caller::is_renaming(thread) != Some(false)
     }
 
     /// A new double, unless both names of the rename really do lead to one inode. Linux then does nothing, and checks
@@ -186,26 +200,36 @@ impl Server {
     pub(super) async fn remove(&self, mut request: Request) -> Result<Reply> {
         let name = request.name()?;
         let client = self.client_for(request.header, &[request.ino()], None).await?;
-        let (reply, victim) = self.begin_unlink(request.header.pid, Place::new(request.ino(), &name));
+        let location = Location { parent: request.ino(), name: name.clone() };
+        let (file, directory) = self.victim_at(request.header.pid, &location);
+        let reply = self.begin_unlink(request.header.pid, file);
         if request.header.opcode == op::RMDIR {
-            let location = Location { parent: request.ino(), name };
-            self.tree
-                .make_own_change(&client, &[&location], client.rmdir(location.parent, &location.name))
-                .await?;
+            let rmdir = client.rmdir_found(request.ino(), &name, directory);
+            self.tree.make_own_change(&client, &[&location], rmdir).await?;
             self.tree.removed(&location);
         } else {
-            self.end_unlink(victim, client.unlink_and_count(request.ino(), &name).await?).await;
+            self.end_unlink(file, client.unlink_and_count(request.ino(), &name).await?).await;
         }
         Ok(reply)
     }
 
-    /// Returns the answer to give once the name has gone, and the file that the kernel will take it from.
-    fn begin_unlink(&self, thread: u32, place: Place) -> (Reply, Option<Ino>) {
-        let (mut reply, victim) = (Reply::default(), self.moves.borrow().file_at(place));
+    /// The file, or else the directory, that the kernel will take a name from if the thread's call succeeds.
+    fn victim_at(&self, thread: u32, location: &Location) -> (Option<Ino>, Option<Ino>) {
+        let place = Place::new(location.parent, &location.name);
+        match self.victims.borrow().found_by(thread, place) {
+            Some(Some(Entry { ino, kind: Kind::Directory })) => (None, Some(ino)),
+            Some(found) => (found.map(|file| file.ino), None),
+            None => (self.moves.borrow().file_at(place), self.tree.occupant(location)),
+        }
+    }
+
+    /// Returns the answer to give once the name has gone.
+    fn begin_unlink(&self, thread: u32, victim: Option<Ino>) -> Reply {
+        let mut reply = Reply::default();
         if let Some(ino) = victim {
             self.copies.begin_unlink(ino, self.deliveries.follow(thread, &mut reply));
         }
-        (reply, victim)
+        reply
     }
 
     /// Another node may have given the name to another file, since the kernel looked it up.
@@ -239,12 +263,18 @@ impl Server {
         let (name, new_name) = (request.name()?, request.name()?);
         let client = self.client_for_rename(request.header, &name, new_dir).await?;
         let (from, to) = (Place::new(request.ino(), &name), Place::new(new_dir, &new_name));
-        let (reply, victim) = self.begin_unlink(request.header.pid, to);
         let source = Location { parent: request.ino(), name: name.clone() };
         let target = Location { parent: new_dir, name: new_name.clone() };
-        let rename = client.rename_and_count(request.ino(), &name, new_dir, &new_name, flags == 0);
-        let replaced = self.tree.make_own_change(&client, &[&source, &target], rename).await?;
-        self.end_unlink(victim, replaced).await;
+        let (file, directory) = self.victim_at(request.header.pid, &target);
+        let reply = self.begin_unlink(request.header.pid, file);
+        let rename = client.rename_and_count(request.ino(), &name, new_dir, &new_name, flags == 0, directory);
+        let replaced = self.tree.make_own_change(&client, &[&source, &target], rename).await;
+        self.victims.borrow_mut().note_rename(
+            request.header.pid,
+            &new_name,
+            replaced == Err(Refusal::Stale.into()),
+        );
+        self.end_unlink(file, replaced?).await;
         self.moves.borrow_mut().renamed(request.header.pid, from, to);
         // If the new parent is a double, the kernel's tree has the directory below that, and needs a repair.
         self.tree.renamed(&source, &Location { parent: kernels_new_dir, name: new_name.clone() });
