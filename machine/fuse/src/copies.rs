@@ -232,7 +232,7 @@ impl Copies {
             while self.has_growth(ino) && may_wait() {
                 self.host.sleep(RETRY_PAUSE).await;
             }
-            (attr, since) = self.with_latest_size(attr, since).await;
+            (attr, since) = self.with_latest_size(attr, change, since).await;
             attr = self.ledger.borrow().brought_up_to_date(attr, since);
             let is_prepared = prepared_for.replace(attr.size) == Some(attr.size);
             let is_growing = || self.has_growth(ino) && may_wait();
