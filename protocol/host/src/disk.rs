@@ -12,6 +12,12 @@ use serde::{Deserialize, Serialize};
 /// count keeps rising reports its disk as failing.
 pub const ERRORS_METER: &str = "disk_errors";
 
+/// The file that holds a node's fragments.
+pub const FRAGMENTS: &str = "fragments";
+/// An empty file, which says that [`FRAGMENTS`] may be a copy and has not been read through since. The node's metadata shows
+/// that, and is claimed long before.
+pub const COPY_MARK: &str = "fragments.check";
+
 /// Whether a call failed only because the disk is full.
 pub fn is_full(error: &io::Error) -> bool {
     matches!(error.kind(), io::ErrorKind::StorageFull | io::ErrorKind::QuotaExceeded)

@@ -28,6 +28,10 @@ impl Damage {
         self.0.borrow_mut().remove(&fragment);
     }
 
+    pub fn any(&self, is_chosen: impl Fn(Fragment) -> bool) -> bool {
+        self.0.borrow().iter().copied().any(is_chosen)
+    }
+
     pub fn includes(&self, fragment: Fragment) -> bool {
         self.0.borrow().contains(&fragment)
     }

@@ -16,7 +16,7 @@ use larkfs_stripe::{BLOCK_BYTES, Blocks, CHECKSUM_BYTES, Fragment, crc32c};
 use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
 
-pub const FILE_NAME: &str = "fragments";
+pub const FILE_NAME: &str = larkfs_host::disk::FRAGMENTS;
 pub const MAGIC: [u8; 8] = *b"larkfrag";
 /// 1: the first.
 pub const VERSION: u32 = 1;

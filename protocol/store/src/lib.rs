@@ -13,6 +13,7 @@
 //! | `sample` | finding out whether a failing disk still fails |
 //! | `pace` | the limit on the rate of upkeep |
 //! | `remind` | telling a slot's owner of a fragment that it may lack |
+//! | `copied` | reading all of a file that has been put back from a backup |
 //! | `damage` | which blocks of a fragment are bad |
 //! | `tables` | checking and mending the tables of cells |
 //! | `census` | asking every store before a segment is called lost |
@@ -20,6 +21,7 @@
 mod calls;
 mod census;
 mod commit;
+mod copied;
 mod damage;
 mod format;
 mod free;
@@ -118,6 +120,10 @@ impl Store {
         view.update_report(|it| {
             it.store_history = StoreHistory { opening, found_batch, latest_batch: found_batch }
         });
+        if recovered.is_unread_copy {
+            let unread = Missing::new(view, store.fragment_count() as u64);
+            view.host().spawn(store.clone().check_copy(unread));
+        }
         store.measure_disk().await;
         store.serve();
         view.host().spawn(store.clone().commit_for_ever(recovered.next_batch));

@@ -7,8 +7,8 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::io;
 use std::sync::Arc;
 
-use larkfs_host::disk::{Disk, File, read_with_retries};
-use larkfs_stripe::BLOCK_BYTES;
+use larkfs_host::disk::{COPY_MARK, Disk, File, read_with_retries};
+use larkfs_stripe::{BLOCK_BYTES, Blocks};
 
 use crate::format::{
     self, CELL_BYTES, CELLS_PER_ZONE, EMPTY_CELL, Entry, Label, SECTOR_BYTES, TABLE_BYTES, ZONE_BYTES,
@@ -34,6 +34,7 @@ pub struct Recovered {
     pub file: Arc<dyn File>,
     pub index: Index,
     pub next_batch: u64,
+    pub is_unread_copy: bool,
 }
 
 pub fn recover(disk: &dyn Disk) -> Result<Recovered, OpenError> {
@@ -50,7 +51,11 @@ pub fn recover(disk: &dyn Disk) -> Result<Recovered, OpenError> {
             } else if let Some(entry) = format::decode_cell::<Entry>(bytes) {
                 last_batch = last_batch.max(entry.batch);
                 remnants.note_found(&entry);
-                if is_plausible(&entry, zones) { entries.add(cell, entry) } else { unsound_cells.push(cell) }
+                if is_plausible(&entry, zones, size) {
+                    entries.add(cell, entry)
+                } else {
+                    unsound_cells.push(cell)
+                }
             }
         }
     }
@@ -97,16 +102,19 @@ pub fn recover(disk: &dyn Disk) -> Result<Recovered, OpenError> {
     for gap in gaps.into_iter().filter(|gap| gap.start < size) {
         let _only_costs_space = file.punch_hole(gap.start, gap.end.min(size) - gap.start);
     }
-    Ok(Recovered { file, index, next_batch: last_batch.saturating_add(1) })
+    let is_unread_copy = disk.list()?.iter().any(|name| name == COPY_MARK);
+    Ok(Recovered { file, index, next_batch: last_batch.saturating_add(1), is_unread_copy })
 }
 
-/// Whether a store of so many zones could have written the entry.
-fn is_plausible(&Entry { fragment, offset, .. }: &Entry, zones: u32) -> bool {
+/// Whether a store of so many zones could have written the entry, and a file of this size has its fragment. A copy that
+/// was cut short has not.
+fn is_plausible(&Entry { fragment, offset, .. }: &Entry, zones: u32, size: u64) -> bool {
     let end = offset.saturating_add(format::footprint(fragment.blocks()));
     let space = format::zone_space((offset / ZONE_BYTES).min(u64::from(zones) - 1) as u32);
     fragment.is_valid()
         && space.start <= offset
         && end <= space.end
+        && offset + Blocks::body_bytes(fragment.blocks() as usize) as u64 <= size
         && offset.is_multiple_of(BLOCK_BYTES as u64)
 }
 

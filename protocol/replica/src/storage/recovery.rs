@@ -7,7 +7,7 @@ use std::io;
 use std::sync::Arc;
 
 use larkfs_base::codec;
-use larkfs_host::disk::{Disk, File, Provenance};
+use larkfs_host::disk::{COPY_MARK, Disk, FRAGMENTS, File, Provenance, is_full};
 
 use super::database::{Checkpoint, Database, Loaded, Summary};
 use super::log::Record;
@@ -53,6 +53,10 @@ pub fn recover(disk: &dyn Disk, is_doubted: bool) -> Result<Recovered, OpenError
                 return Err(OpenError::Damaged(format!("{DATABASE} is missing")));
             }
         }
+        // Without the metadata, nothing shows where the fragments have come from.
+        if exists(FRAGMENTS) {
+            mark_as_copy(disk)?;
+        }
         create(disk)?;
     } else if exists(UNFINISHED_DATABASE) {
         remove_unnamed_database(disk)?;
@@ -65,6 +69,9 @@ pub fn recover(disk: &dyn Disk, is_doubted: bool) -> Result<Recovered, OpenError
         ask_for_check(disk);
     }
     let provenance = if exists(DATABASE) { disk.provenance(&LOGS)? } else { Provenance::Original };
+    if provenance != Provenance::Original {
+        mark_as_copy(disk)?;
+    }
     let origin = match provenance {
         _ if !exists(DATABASE) => Origin::New,
         Provenance::Copy => Origin::Copied,
@@ -109,6 +116,7 @@ pub fn is_copy(disk: &dyn Disk) -> io::Result<bool> {
     // The disk says so only once.
     if provenance == Provenance::Vouched {
         ask_for_check(disk);
+        mark_as_copy(disk)?;
     }
     Ok(provenance == Provenance::Copy)
 }
@@ -172,6 +180,14 @@ pub fn claim(disk: &dyn Disk) -> io::Result<()> {
 /// If even this fails, as on a full disk, the next read of the same page asks again.
 pub fn ask_for_check(disk: &dyn Disk) {
     let _ = disk.open(CHECK_WANTED).and_then(|_| disk.sync_names());
+}
+
+/// A node must start even if its disk has no room for another name. Only the scrub then reads its fragments.
+fn mark_as_copy(disk: &dyn Disk) -> io::Result<()> {
+    match disk.open(COPY_MARK).and_then(|_| disk.sync_names()) {
+        Err(error) if is_full(&error) => Ok(()),
+        outcome => outcome,
+    }
 }
 
 fn read_whole(file: &dyn File) -> Result<Vec<u8>, OpenError> {

@@ -1,0 +1,19 @@
+# L35: a restored file of fragments was believed although it was torn
+
+**Found by** a tester of the operator's tools.
+
+**How it showed.** One machine of five was restored from a backup that `tar` had read while its node ran. Status said `ok` and `fsck` "all safe", so two others were given new images, as the guide allows. Then 12 of 40 saved scenes were lost.
+With a sound backup whose putting back was cut short, 4 and 6 were.
+
+**Cause.** A start believes the tables of `fragments`, and reads only the last batch. In such a copy, cells list bytes that it lacks. The node knew its directory for a copy, but checked only its metadata. The scrub would have taken up to a week.
+
+**Fix.** A start drops the cells whose fragments end beyond the file, and audits restore those. A node whose metadata is a copy, is vouched for, or is missing, leaves the empty file `fragments.check` before it claims anything.
+While that is there, the store reads every fragment in the background, and counts the unread ones as missing, so that status is `degraded` (`store/copied.rs`). The file goes once the damage has been mended.
+
+**Test.** `operations/torn_fragments.py`, with `running` and with `cut`. Both fail without the fix.
+
+**Cost** (reasoned). After a restore or a move of its directory, a node reads its whole store once, within `background-rate`, and status is `degraded` for that long. A restart meanwhile begins that again. Users are served throughout.
+The data directory can have one more file. No format's number changes.
+
+## What is left
+By the code, and with no test: a disk that has no room even for that name gets only the scrub, and `drain` and `forget` do not wait for the reading.
