@@ -3,6 +3,57 @@
 [lab/outside](../lab/outside/README.md) records what clients send and get back while real nodes fail under load, and judges the record against [a fixed list of promises](../docs/promise-list.md).
 It allows none of the documents' exceptions. Whoever runs it has written none of the code that it checks. Add a section for each check, the newest first.
 
+## The eighth check: 561b9b5
+It ran `storm`, `gale`, `squall`, `hail`, `rates`, `tangle.py`, `spot.py`, `aimed.py` and the new `churn.py` from `lab/outside`. The program was a release build, on Linux 7.3.
+17 recorded runs on 5 to 14 nodes made 1.5 million calls under 101 faults. Up to five clusters ran at once, on six cores of a host with a load of 40 to 160. Seeds were 70001 to 70110.
+`storm rollback` (70033 and 70104) gave 828 and 732 violations, as it must, and `churn.py` with `DEFECT=1` (70004) was violated too.
+
+**No run showed lost data or a wrong byte. One showed a new hang.**
+
+| Bug | What the record showed | Kind |
+|---|---|---|
+| H22, which is new | Calls on one shard waited for up to 71 s on all eight nodes, through three spells in which the network was whole and status was healthy (`storm split` 70035). Two healthy nodes then lost their leases | A hang |
+| B9 | 35 refusals of files that an absent writer had synced and had mapped | An error |
+
+No rule reported that hang, because only single faults are held to a time limit. It was seen in the run's summary. A new manager's roll call waited for a reader to drop its pages, that for a fill, and the fill for the roll call.
+Two scripts then showed it with one silent manager, each with a wait of 25 s. One needs a lock whose holder had once crashed, and showed it in 3 runs of 3. The other needs only renames of the mapped file, and showed it in 3 runs of 8.
+Their controls never did, in 1 run and in 5. With a build of the fix, the first passed 3 runs and the second 12.
+
+**Put down to the design or the check, without being traced.** One `EIO` from `fsync` came 105 s after its node had logged that it dropped writes under a lost lock, and is taken for their late report. It ended one last read of 70035.
+In `bystanders` all saves took 2 s beside one of four faults, as they would if that node managed their one directory. `churn.py` counted 30 `ENOSPC` in five runs on small disks, and cannot say whether each was right.
+
+### The new load
+Earlier schedules mostly let the cluster heal between faults, and kept its size. `churn.py` does neither, and [the README](../lab/outside/README.md) says how.
+17 runs on 3 to 14 nodes made over 280,000 operations under over 730 faults. They included 40 losses of the whole cluster, 29 joins, 27 old snapshots, 19 empty disks, 12 rotten files and 11 deaths for good.
+Every answer matched the model, and every cluster healed by itself. Nodes stopped by themselves only for a rotten `raft.db`, and then started again. The tool grew during the check, so the earlier runs lacked some kinds of fault,
+and only five ran `fsck` after every spell. Two of those had the default period of the scrub, which could otherwise hide a repair that was missed.
+
+### Verdicts
+"Held" means what it does in the second check.
+
+| Id | Verdict | Evidence |
+|---|---|---|
+| U1, U10, D1, D2, D17, D26 | Held | `churn.py`; over 7,900 appends; 30 ways to save; `farm`, `reruns`, `shared_logs`, `holes` and `late_stores` |
+| U2 to U5, D3 to D16, D25, D42 | Held | Last reads with two down; power cuts; `mappings`, `readers`, `lengthenings` and `long_reads`. W10 was not seen |
+| U9, D54, D65 | Held | 13 returns of old disks among 14 nodes (`storm stale`), and the snapshots and rot of `churn.py` |
+| U6 | Held here, just. B6 is open | With links of 50 Mbit/s, a cut cost 5.8%, 12.2% and 8.4% among 4, 7 and 12 nodes, where 1/N is 25%, 14.3% and 8.3% |
+| U11 | Held, lightly | 41, 49 and 74 MB/s with those nodes, which is far less than in proportion |
+| U7, D46, D49, D64 | **Broken: H22** | See above. Elsewhere the longest wait after one fault was 3.2 s, and 4.6 s on nearly full disks |
+| U8, D31, D33, D39 | Held | `gale`'s owners and `getcwd`; ten kinds of look under a lost lock |
+| U12, D47 | Held here. B5 is open | `gale brim` twice, `storm hot`, and `cleaner` |
+| D19 | Held | Three losses of a zone among 18 nodes |
+| D20, D21 | Held | Three empty disks among 12 nodes, through a restart of all, and their return; three seats gone for good; `restore` |
+| D27 to D30, D32, D34 to D36 | Held | Over 6,500 changes of names, and those of `churn.py`; over 1,200 handoffs. No run of `churn.py` had a name mended after a power cut |
+| D37 | Held | Six removed or replaced files, after a pause of 570 s |
+| D38, D40, D41 | Held | Over 6,700 increments; `waiters` and `databases`. A dead holder's lock was free after 1.8 s |
+| D43, D45 | **Broken: B9** | See above. 15,960 calls matched a local directory |
+| D51 | In doubt | See `bystanders` above. Beside a clean stop the slowest save took 0.16 s |
+| D53, D56 | Held | `churn.py`, `storm admin`, and 279,000 calls of `tangle.py` |
+| D55, D59 | Held here. H12 and B12 are open | `small_print` and `reruns`; `squall callers` was not run. 62 of 64 MiB on disk |
+| D62 | Held, in half | As in the seventh check |
+| D18, D22, D23, D44, D48, D50, D52, D57, D58, D60, D63, D66 to D69 | Held, lightly | All of `spot.py`; `replay`; the schedules `net`, `keys` and `clocks`; the rot of `churn.py` |
+| D24, D61 | Not checked | `--cached-reads` is gone, and `packaging/test` was not run |
+
 ## The seventh check: 90cc7d9
 It ran `storm`, `gale` and `tangle.py` as they were at d214d2e, and `squall`, `hail`, `rates`, `spot.py` and `aimed.py` from `lab/outside`. The program was a release build, on Linux 7.3.
 20 recorded runs on 5 to 7 nodes made 2.0 million calls under 110 faults, and `aimed.py` made more. At most three ran at once, on six cores of a host with a load of 90 to 300. Seeds were 61002 to 61039.
