@@ -42,6 +42,7 @@ The *first audit of the code* is the [hostile reading of `d214d2e`](../open-bugs
 - [L33](L33-stores-into-a-new-hole-were-lost.md): With no fault, stores into a hole that the mapping already showed were lost.
 - [L34](L34-a-later-backup-stopped-a-restored-cluster.md): One later backup stopped a restored cluster, and the advice then gave up all saves since.
 - [L35](L35-a-torn-backup-was-believed.md): A restored file of fragments was believed although it was torn.
+- [L36](L36-a-clean-stop-gave-up-early.md): A clean stop gave up on writes that were being saved, and exited with 0.
 
 ## Security
 - [S1](S1-permissions-checked-too-early.md): A permission was checked before its change, and not in it.

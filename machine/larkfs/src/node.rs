@@ -15,6 +15,7 @@ mod site;
 
 use std::cell::OnceCell;
 use std::os::unix::process::CommandExt;
+use std::pin::pin;
 use std::process::Command;
 use std::rc::Rc;
 use std::sync::Arc;
@@ -35,8 +36,10 @@ use self::site::Site;
 use crate::options::NodeOptions;
 use crate::{address, http, key_file};
 
-/// A stop that takes longer is waiting for a cluster that is not there.
-const STOP_LIMIT: Duration = Duration::from_secs(30);
+/// A handing over of duties that takes longer is waiting for a cluster that is not there.
+const LEAVING_LIMIT: Duration = Duration::from_secs(30);
+/// How often systemd is told that a stop is still saving writes.
+const REMINDER_INTERVAL: Duration = Duration::from_secs(10);
 /// For looking at the machine's memory and address.
 const CHORE_INTERVAL: Duration = Duration::from_secs(5);
 
@@ -196,18 +199,27 @@ fn stop(baton: &Baton<Rc<Parts>>, inbox: &mut Inbox, post: Post) -> Result<()> {
     baton.enter(|parts, host| {
         let (node, clock) = (parts.node.get().cloned(), host.clone());
         host.spawn(async move {
-            let in_time = match node {
-                Some(node) => clock.timeout(STOP_LIMIT, node.stop()).await.is_ok(),
+            let is_clean = match node {
+                Some(node) => {
+                    let mut saved = pin!(node.save_all());
+                    let is_saved = loop {
+                        readiness::ask_for_more_time();
+                        if let Ok(is_saved) = clock.timeout(REMINDER_INTERVAL, &mut saved).await {
+                            break is_saved;
+                        }
+                    };
+                    clock.timeout(LEAVING_LIMIT, node.leave()).await.is_ok() && is_saved
+                }
                 None => true,
             };
-            post.send(News::Stopped { in_time });
+            post.send(News::Stopped { is_clean });
         });
     });
     loop {
-        match inbox.next(STOP_LIMIT) {
-            News::Stopped { in_time: true } => return Ok(()),
-            News::Stopped { in_time: false } | News::Terminate => {
-                bail!("stopped without handing over: writes that no fsync or close had confirmed may be lost")
+        match inbox.next(LEAVING_LIMIT) {
+            News::Stopped { is_clean: true } => return Ok(()),
+            News::Stopped { is_clean: false } | News::Terminate => {
+                bail!("the stop was not clean: writes that no fsync or close had confirmed may be lost")
             }
             News::Command(_, replier) => replier.reply::<()>(Err("the node is stopping".into())),
             _ => {}

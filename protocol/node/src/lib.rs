@@ -4,6 +4,7 @@ mod chronicle;
 mod status;
 
 use std::num::NonZeroU64;
+use std::pin::pin;
 use std::rc::Rc;
 use std::time::Duration;
 
@@ -25,7 +26,9 @@ use larkfs_store::Store;
 pub use status::{DataState, Status};
 
 /// A stop does not wait for ever for a cluster that is out of reach.
-const FLUSH_TIME_MAX: Duration = Duration::from_secs(20);
+const STANDSTILL_TIME_MAX: Duration = Duration::from_secs(20);
+/// Nor for one file that cannot be saved, while a program goes on writing another.
+const SAVING_TIME_MAX: Duration = Duration::from_secs(600);
 const LEAVING_TIME_MAX: Duration = Duration::from_secs(4);
 const HAND_OVER_TIME_MAX: Duration = Duration::from_secs(1);
 /// Calls that were sent before the others heard of the stop are still answered.
@@ -155,13 +158,36 @@ impl Node {
 
     /// Saves what is unsaved, hands over the node's duties and gives its lease back. Unmount first.
     pub async fn stop(&self) {
+        self.save_all().await;
+        self.leave().await
+    }
+
+    /// The first part of a [stop](Node::stop). It waits for as long as writes are being saved, and returns whether all were.
+    pub async fn save_all(&self) -> bool {
+        let (client, host) = (&self.0.client, self.0.view.host());
+        let (mut flushed, mut progress_at) = (pin!(client.flush_all()), host.now());
+        let limit = progress_at + SAVING_TIME_MAX;
+        loop {
+            match host.until(progress_at + STANDSTILL_TIME_MAX, &mut flushed).await {
+                Ok(Ok(())) => return true,
+                Ok(Err(error)) => tracing::error!(%error, "stopping with writes that could not be saved"),
+                Err(_) if client.last_saved() > progress_at && host.now() < limit => {
+                    progress_at = client.last_saved();
+                    continue;
+                }
+                Err(_) if !client.may_have_unsaved() => return true,
+                Err(_) => {
+                    tracing::error!("stopping with unsaved writes, because the cluster is out of reach")
+                }
+            }
+            return false;
+        }
+    }
+
+    /// The rest of a [stop](Node::stop).
+    pub async fn leave(&self) {
         let Parts { membership, view, client, .. } = &*self.0;
         let host = view.host();
-        match host.timeout(FLUSH_TIME_MAX, client.flush_all()).await {
-            Ok(Ok(())) => {}
-            Ok(Err(error)) => tracing::error!(%error, "stopping with writes that could not be saved"),
-            Err(_) => tracing::error!("stopping with unsaved writes, because the cluster is out of reach"),
-        }
         // Each of these only saves the others a wait: what is left undone ends with the lease.
         let _ = host.timeout(LEAVING_TIME_MAX, client.leave()).await;
         let _ = host.timeout(HAND_OVER_TIME_MAX, membership.replicas().hand_over()).await;

@@ -21,7 +21,7 @@ pub enum News {
     Restart,
     Unmounted,
     DiskGone(anyhow::Error),
-    Stopped { in_time: bool },
+    Stopped { is_clean: bool },
 }
 
 pub struct Inbox {

@@ -37,7 +37,7 @@ fn report(mounted: &mpsc::Receiver<()>, limit: Duration) {
     let mut outcome = Err(RecvTimeoutError::Timeout);
     notify(&[NotifyState::Status("waiting for the cluster; not mounted yet")]);
     while outcome == Err(RecvTimeoutError::Timeout) && began.elapsed() < limit {
-        notify(&[NotifyState::ExtendTimeoutUsec(REPORT_GRACE_MICROSECONDS)]);
+        ask_for_more_time();
         outcome = mounted.recv_timeout(REPORT_INTERVAL);
     }
     if outcome == Err(RecvTimeoutError::Timeout) {
@@ -50,6 +50,11 @@ fn report(mounted: &mpsc::Receiver<()>, limit: Duration) {
     if outcome.is_ok() {
         notify(&[NotifyState::Ready, NotifyState::Status("mounted")]);
     }
+}
+
+/// Keeps systemd's limit on a start or a stop from running out within the next minute.
+pub fn ask_for_more_time() {
+    notify(&[NotifyState::ExtendTimeoutUsec(REPORT_GRACE_MICROSECONDS)]);
 }
 
 fn notify(states: &[NotifyState]) {
