@@ -51,3 +51,6 @@ This was not timed. A start from a backup or a drained disk takes one more round
 
 ## Not timed
 - Each lookup notes what it found for its thread, and a `rename` or `rmdir` whose directory has just been moved or removed takes up to two more round trips ([W27](bugs/W27-a-moved-directory-was-shown-empty.md)).
+
+## A killed program's change (W34)
+This was not timed. A change that takes effect after its caller has been killed costs one notice to the kernel and one question of the guard. Other calls send nothing more.

@@ -37,6 +37,7 @@ mod size_notices;
 mod sweep;
 mod token_map;
 mod tokens;
+mod unheard;
 mod writer_lists;
 
 use std::cell::{Cell, OnceCell, RefCell};

@@ -28,6 +28,10 @@ pub struct KeepingKernel {
     pub killed: RefCell<BTreeSet<u32>>,
     /// The threads that have ended, and so can no longer be looked at.
     pub ended: RefCell<BTreeSet<u32>>,
+    /// The size in the latest notice of each file's growth.
+    pub grown: RefCell<BTreeMap<Ino, u64>>,
+    /// The inodes whose owners it has been made to ask for.
+    pub renewed: RefCell<BTreeSet<Ino>>,
 }
 
 impl KeepingKernel {
@@ -39,6 +43,8 @@ impl KeepingKernel {
             resize_time: Cell::default(),
             killed: RefCell::default(),
             ended: RefCell::default(),
+            grown: RefCell::default(),
+            renewed: RefCell::default(),
         }
     }
 
@@ -62,6 +68,16 @@ impl Kernel for KeepingKernel {
 
     fn is_killed(&self, thread: u32) -> bool {
         self.killed.borrow().contains(&thread)
+    }
+
+    fn grow(&self, ino: Ino, size: u64) -> Forgetting {
+        self.grown.borrow_mut().insert(ino, size);
+        async {}.boxed_local()
+    }
+
+    fn renew_owner(&self, ino: Ino) -> Forgetting {
+        self.renewed.borrow_mut().insert(ino);
+        async {}.boxed_local()
     }
 
     fn drop_pages(&self, ino: Ino) -> Forgetting {

@@ -24,3 +24,4 @@ mod rights;
 mod situations;
 mod size_holds;
 mod stores;
+mod unheard;
