@@ -13,3 +13,7 @@ Retiring a machine does not wait for `ok`, which returns once the machine has be
 **Test.** `five_machines_are_not_ok_while_one_of_them_is_drained_but_it_can_be_retired` in `protocol/node/tests/simulated/status.rs`.
 
 **Cost.** A cluster with three or four serving machines says `degraded` for as long as drained machines bring those that are up to five or more. A script that retires one of five must wait for `larkfs drain` to end, and not for `ok`, before it stops that machine.
+
+## Review
+A second tester drained one of five real nodes under load. The drain ended, and `fsck` and `accept-loss` found nothing. Status returned to `ok` when that machine was stopped, when the drain was cancelled, and when a machine was added.
+With four serving machines and six drained ones up, it stayed `degraded`, as the cost says. So the guide's wait for `ok` between reboots does not end in such a cluster.

@@ -9,3 +9,6 @@
 **Fix.** If that path has gone, it runs `/proc/self/exe`, which is the same version as before.
 
 **Test.** `operations/restart_after_an_upgrade.py` fails without the fix. **Cost.** Such a process has the name `exe` in `top`. No format changes.
+
+## Review
+A second tester founded the council anew three times in a row around one real process, whose program was replaced twice and then deleted. It restarted itself each time, every file was right, and it stopped cleanly.

@@ -44,3 +44,11 @@ Both have a test that is expected to fail. In both, the one machine must be swit
 - `abandoned.*` takes disk beyond `capacity` until an operator deletes it. Fragments that only the abandoned history needs are swept, so that history lives on only in the backups.
 - A drained machine alone no longer stops old snapshots of all the machines with duties.
 - Formats: `Hello.may_yield`, `Greeting.may_yield` and `Greeting.overrules`; the files `abandoned.*`.
+
+## Review
+A second tester **broke the fix as it first landed**, on real nodes. A directory that has been moved to another file system and back shows as a copy, although it is the only one.
+All machines were restored to Monday for a moment, and their own directories were then moved back one machine at a time. Each gave way, and had its fragments swept. Status said `ok`, and every file that had been saved since Monday was gone:
+24 of 24 on three nodes, twice, and 40 of 40 on five. Before the fix, the same steps lost nothing. Nor did they with the fix if the directories were only renamed, or were all put back in one stop.
+
+The case that the fix is for held. On three and five nodes under load, machines got the later backup in twelve rounds, and in seven of those were killed within 0.6 s of their start. No other node stopped, and every file was right with one or two others down.
+A drained machine that had missed the restore caught up, and was then retired.

@@ -17,3 +17,7 @@ The data directory can have one more file. No format's number changes.
 
 ## What is left
 By the code, and with no test: a disk that has no room even for that name gets only the scrub, and `drain` and `forget` do not wait for the reading.
+
+## Review
+A second tester zeroed the second half of a restored `fragments` on five real nodes, at three values of `background-rate`, and once killed the node 2.5 s after its start. Two other machines were wiped as soon as status said `ok`, and all 120 files were right each time.
+Status also returned to `ok` after restores of one, two and all machines under load, some with kills and power cuts. No large store was tried.

@@ -17,3 +17,7 @@ A path is the one that the file had when it was met.
 **Test.** `operations/moved_during_check.py`, for both commands, and the tests in `machine/larkfs/src/commands/check.rs`.
 
 **Cost.** One more call to each shard for every 32 records of losses, and up to two more walks if an unreadable file was missed. The wire format has a new call, `ListLosses`, and was recorded again under its number, which has not been released.
+
+## Review
+A second tester ran `fsck` about 120 times on five real nodes, mostly while files were saved, renamed and deleted: with all up, with one or two down or returning, and after an outage and a power cut. It reported no loss that was not there.
+After a real loss, `accept-loss` named 45 files. One was then given a second name, one overwritten, one truncated and one held open, and the rest deleted with those names. `fsck` then said "all safe". The move during a walk was not tried again.
