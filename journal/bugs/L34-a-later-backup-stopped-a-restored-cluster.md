@@ -50,5 +50,5 @@ A second tester **broke the fix as it first landed**, on real nodes. A directory
 All machines were restored to Monday for a moment, and their own directories were then moved back one machine at a time. Each gave way, and had its fragments swept. Status said `ok`, and every file that had been saved since Monday was gone:
 24 of 24 on three nodes, twice, and 40 of 40 on five. Before the fix, the same steps lost nothing. Nor did they with the fix if the directories were only renamed, or were all put back in one stop.
 
-The case that the fix is for held. On three and five nodes under load, machines got the later backup in twelve rounds, and in seven of those were killed within 0.6 s of their start. No other node stopped, and every file was right with one or two others down.
+The case that the fix is for held. On three and five nodes under load, machines got the later backup in twelve rounds, and in six of those were killed within 0.6 s of their start. No other node stopped, and every file was right with one or two others down.
 A drained machine that had missed the restore caught up, and was then retired.
