@@ -58,6 +58,11 @@ In the plain form that the review found, the stores waited for room until their 
 That replaces the mark on the last heir's handle. Test: `outside/unmapped_before_the_unlock.py`, which fails without it.
 **Cost** (reasoned). If the opener has ended by that release, as after an `exit`, the next unlock of every lock that the machine holds then gives `EIO`, once. The locks are let go all the same.
 
+**Review.** The fix stays, but its cost is wider than that. The release of *any* writable handle sets the marks, although the stores go only with their own handles.
+So if another program opens the file for writing and closes it while they wait for room, the mapper's next unlock gives `EIO` even when they have been saved by then. If that program exits instead, so does a stranger's.
+Each was seen in its one try, and neither without the fix or without that program. SQLite and LMDB had no failed call through pauses, cuts and kills of other nodes, and a stranger beside them had none in 176 unlocks, 72 of them while the cluster was filled and freed.
+That load did find an older bug: SQLite in WAL mode can lose a confirmed commit, if the unlock that follows it finds no room for the index.
+
 ## What is left
 A program that takes no lock, and neither syncs nor closes, cannot be told, since Linux discards what the `close` of an `exit` returns. The file's next `fsync` or `rename` fails instead.
 Writes that were dropped for want of room before an unlock are reported by their own descriptor alone, so that a database can still unlock as it recovers.

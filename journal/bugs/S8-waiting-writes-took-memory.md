@@ -56,6 +56,8 @@ Two hangs were found at `561b9b56`. Both take a mapping with `MADV_RANDOM`, sinc
 - **The reading of a `writev`'s record kept a killed node from ending,** in three runs of three. That takes a kernel that splits the call.
 - **A node that replaced itself during such a fetch hung,** in two runs of two, after `accept-loss` had founded the council anew. `exec` waits for all other threads before it closes the mount's descriptor. `SIGKILL` ended that node.
 
+After every reading had been given its own thread, another tester appended 717 records by `writev`, in up to 1,001 parts, from two nodes through three pauses. Each was there and whole, and the node that was then stopped ended cleanly.
+
 ## What is left
 - **A node that replaces itself** (`security/restart_while_fetching.py`, from the same tester). `exec` waits for the other threads before it closes the mount's device, so it waits for ever for such a reading. To end the connection first was not tried.
 - **`sendfile`, `splice`, AIO and io_uring** (`writes_beyond_a_share.py sendfile`). Their bytes are in a pipe, or at an address that no waiting call shows. To have the guard repeat a `sendfile`, or to put the bytes on the disk, was not tried.

@@ -13,3 +13,6 @@ That can be weeks old. The holder was then refused nearly every file that had be
 **Test.** `a_lock_that_is_granted_as_its_lease_ends_hides_no_file_that_was_made_before_it` fails without the fix. It also checks that the next holder's change is refused. The drill is unchanged.
 
 **Cost.** None. No format changes.
+
+**Review.** A tester showed the bug on real nodes. 120 programs took a lock each, 40 ms apart, while their node lost its large packets, and a rival changed a file as soon as it got each lock.
+In two such rounds without the fix, 95 of the 172 holders that were overtaken were refused an old file. With it, none of 168 was, and all 168 were refused the rival's change. No holder was shown such a change through a pause or a cut either.

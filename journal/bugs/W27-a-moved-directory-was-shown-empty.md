@@ -35,6 +35,11 @@ To give every victim a double would need no change to the wire. But the kernel t
 By reasoning: each lookup makes one more entry in a bounded table. A call that loses this race takes up to two more round trips. `getcwd` can fail for a moment in a directory for which a double was given, if the repeated `rename` then fails.
 **Format.** Wire: `victim` in `Change::Remove` and `Change::Rename`. No byte on disk changes. The record of the disk format lists that type only because another has the same name.
 
+## Review
+A tester had several real nodes replace, move aside, move back and remove the same directories, with `rename`, `rmdir`, `mv -T` and `rm -rf`, as root and as another user. One run had twelve pauses, cuts and kills.
+No call gave `ESTALE` or hung, none of 658 `rmdir` calls gave `ENOENT` for a name that was only replaced, and no live directory was taken for removed. Without the fix, nine were in 25 s.
+A program that worked inside a victim which kept leaving and returning had no failure in 11,812 calls of `getcwd`, and 590 right listings. Without the fix, 393 of its 473 listings were empty. A node that cannot see its callers was not tried.
+
 ## What is left
 Only a caller that is seen in `/proc` to be renaming gets a double. So on a node that cannot see it, which takes `--risk-wrong-answers`, a `rename` that misses twice gives `ESTALE` and changes nothing (reasoned).
 An `ESTALE` on the way to the two directories does not use up the repetition, because Linux repeats that part separately. That was tried with a link in another file system that is stale once, and six calls of six succeeded.

@@ -12,3 +12,5 @@ Another program's handle could be released meanwhile.
 **Test.** `kernel/read_into_a_mapping_beside_closes.py` fails without the fix. **Cost.** None. No format changes.
 
 By the code, the bytes still count as that handle's. If it is closed while they find no room, they are dropped sooner than stores would be, and every handle of the file reports that. No test shows it.
+
+**Review.** A tester made 87 such reads beside 2,065 opens and closes, through three short pauses of nodes. None failed, and after each `msync` a third machine read the right bytes.

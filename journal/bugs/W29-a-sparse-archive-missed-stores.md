@@ -10,3 +10,5 @@
 That gives the file new times, as POSIX allows up to the next `msync`. So `tar` can warn that the file has changed, and exit with 1, although its archive is right.
 
 **Test.** `programs/sparse_archive_of_stores.py` fails without the fix. **Cost.** A file that is all hole shows 512 bytes in `du` while it is mapped and open for writing. No format changes.
+
+**Review.** A tester made 120 sparse archives of files of 1 byte to 4 MiB, each with one unsaved store, with the descriptor open or closed, and through three short pauses of nodes. Every archive was right.
