@@ -1053,3 +1053,5 @@ Verdict: sound. Each needs the option or its code. The drills and the differenti
   Its answer is still compared, and a directory's times may still lag by one second at most.
 - H19: `kernel/punch_behind_waiting_fills.py` was marked `race`. Its case `punches` takes the same steps, and is now marked `fixed`. The new case `debugged_punches` traces the punchers, still hangs, and is marked `race`.
   **Verdict:** awaited.
+- H22: the client tests' `KeepingKernel` does not drop a file's pages while a test says that one of them is being filled. Only the new tests in `roll_calls.rs` say so.
+  **Verdict:** awaited.

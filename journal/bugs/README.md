@@ -77,6 +77,7 @@ The *first audit of the code* is the [hostile reading of `d214d2e`](../open-bugs
 - [H19](H19-a-punch-waited-for-fills.md): A punch waited for fills that were waiting for it.
 - [H20](H20-a-punch-never-caught-up-with-readers.md): A wide punch did not return while programs kept reading the mapping.
 - [H21](H21-a-node-could-not-restart-after-an-upgrade.md): A node could not restart itself once its program had been replaced.
+- [H22](H22-a-fill-and-a-roll-call-waited-for-each-other.md): A page fill and a new manager's roll call waited for each other.
 
 ## Wrong answers
 - [W1](W1-cached-reads.md): Reads through the page cache were short, stale or padded with zeroes.

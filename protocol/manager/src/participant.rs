@@ -10,7 +10,7 @@ use std::time::Duration;
 use larkfs_base::{Ino, LeaseId, ShardId, Timestamp};
 use larkfs_host::rpc::{Method, Request, Service};
 use larkfs_meta::{Attr, Caller, Entry, Name, Redirect, Refusal};
-use larkfs_shard::{Intent, Obstacle, Right, Step, Ticket, TransactionId};
+use larkfs_shard::{Intent, Obstacle, Right, State, Step, Ticket, TransactionId};
 use serde::{Deserialize, Serialize};
 
 use crate::coordinator::Enquire;
@@ -82,6 +82,13 @@ impl Manager {
     }
 
     pub(crate) async fn prepare(self: Rc<Self>, prepare: Prepare) -> <Prepare as Request>::Reply {
+        // The roll call may be waiting for a page whose fill waits for an inherited intent. If that intent's answer was lost,
+        // this is its repeat, and it stands until its coordinator gives up the attempt.
+        let is_repeat =
+            |state: State<'_>| state.intents().iter().any(|it| it.transaction == prepare.transaction);
+        if !self.roll_called.get() && self.applied(is_repeat).await {
+            return Ok(Err(Obstacle::Retry));
+        }
         if let Some(creator) = prepare.creator {
             self.enrol(creator).await?;
         }

@@ -8,7 +8,7 @@ use std::time::Duration;
 use futures::FutureExt;
 use larkfs_base::{Bytes, Ino};
 use larkfs_client::{Forgetting, Kernel};
-use larkfs_host::Host;
+use larkfs_host::{Host, Signal};
 
 /// Longer than a commit takes, so that a client which does not wait for it is caught.
 const FORGETTING_TIME: Duration = Duration::from_millis(20);
@@ -18,9 +18,28 @@ pub struct Kept {
     pub pages: BTreeMap<(Ino, u64), Bytes>,
 }
 
+/// The files with a page that is being filled. The kernel cannot drop such a page before the fill has been answered.
+#[derive(Default)]
+pub struct Fills {
+    files: RefCell<BTreeSet<Ino>>,
+    ended: Signal,
+}
+
+impl Fills {
+    pub fn begin(&self, ino: Ino) {
+        self.files.borrow_mut().insert(ino);
+    }
+
+    pub fn end(&self, ino: Ino) {
+        self.files.borrow_mut().remove(&ino);
+        self.ended.notify();
+    }
+}
+
 pub struct KeepingKernel {
     host: Host,
     pub kept: Rc<RefCell<Kept>>,
+    pub fills: Rc<Fills>,
     pub forgetting_time: Cell<Duration>,
     /// If set, each change to a file belongs to a call that goes on for this long.
     pub resize_time: Cell<Option<Duration>>,
@@ -39,6 +58,7 @@ impl KeepingKernel {
         KeepingKernel {
             host,
             kept: Rc::default(),
+            fills: Rc::default(),
             forgetting_time: Cell::new(FORGETTING_TIME),
             resize_time: Cell::default(),
             killed: RefCell::default(),
@@ -81,6 +101,12 @@ impl Kernel for KeepingKernel {
     }
 
     fn drop_pages(&self, ino: Ino) -> Forgetting {
-        self.slowly(move |kept| kept.pages.retain(|key, _| key.0 != ino))
+        let (fills, dropped) =
+            (self.fills.clone(), self.slowly(move |kept| kept.pages.retain(|key, _| key.0 != ino)));
+        let after_fills = async move {
+            fills.ended.wait_until(|| !fills.files.borrow().contains(&ino)).await;
+            dropped.await;
+        };
+        after_fills.boxed_local()
     }
 }

@@ -21,6 +21,7 @@ mod random;
 mod renames;
 mod reservations;
 mod rights;
+mod roll_calls;
 mod situations;
 mod size_holds;
 mod stores;
