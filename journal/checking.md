@@ -1052,6 +1052,7 @@ Verdict: sound. Each needs the option or its code. The drills and the differenti
   **Verdict:** sound, and as strict as the promise, which is about names that a machine has seen. Such a call succeeds even on a path that does not exist, so it shows the node nothing.
   Its answer is still compared, and a directory's times may still lag by one second at most.
 - H19: `kernel/punch_behind_waiting_fills.py` was marked `race`. Its case `punches` takes the same steps, and is now marked `fixed`. The new case `debugged_punches` traces the punchers, still hangs, and is marked `race`.
-  **Verdict:** awaited.
+  **Verdict:** stricter. `punches` keeps its steps, limits and judgement, and must now pass. It hung without the fix, and passed two runs of two with it on busy cores.
+  `debugged_punches` keeps the hang that is left in view, and showed it in its one run.
 - H22: the client tests' `KeepingKernel` does not drop a file's pages while a test says that one of them is being filled. Only the new tests in `roll_calls.rs` say so.
-  **Verdict:** awaited.
+  **Verdict:** sound, by reading. With no fill begun, the new wait ends at once and the drop is the same as before. No older test begins one, and no assertion has changed.

@@ -13,3 +13,6 @@ Saves to that file on the same machine waited too. Four readers, or twenty on a 
 
 ## What is left
 The callers that L33's fix cannot catch. `by_madvise` shows that.
+
+## Review
+The shared fix was reviewed under [L33](L33-stores-into-a-new-hole-were-lost.md). With 60 programs that punched and read their own mapped files at once, every program ended and no call failed. Wide punches beside readers were not tried again.

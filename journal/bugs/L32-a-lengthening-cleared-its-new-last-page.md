@@ -19,3 +19,7 @@ No format changes.
 
 ## What is left
 *By the code.* Nothing is done for a file that is not open for reading when the call is answered. A program would have to open it, map it and store to it before the caller has finished. That is listed under [L33](L33-stores-into-a-new-hole-were-lost.md).
+
+## Review
+A reviewer lengthened mapped files on real nodes by `ftruncate` and both kinds of `fallocate`, about 500 times, while programs on two machines stored and wrote to each new part. None of some 2,300 bytes was lost, where the old code lost 12.
+Stores past the old end were cleared in 90 rounds of 90, and sizes up to 2^62 were right. Under that load a `ftruncate` took up to 1.4 s, and up to 1.6 s before the fix. Nothing new was found.

@@ -26,3 +26,12 @@ The same loss behind a lengthening is cured by the fix of [L32](L32-a-lengthenin
 A caller that the guard cannot catch gets a plain answer, and the loss remains. A thread has only one tracer, a worker of io_uring or of a loop device never returns to a program, and the guard changes only the registers of x86-64.
 `MADV_REMOVE` can make several holes in one call, and an error would end it after the first. `by_madvise` shows that form. Holding the fills instead is the second attempt above, and what gave [H19](H19-a-punch-waited-for-fills.md) its stalls.
 By the code, the loss also remains if a file is first opened for reading and writing after the answer, and is mapped and stored to before the caller has finished.
+
+## Review
+A reviewer made some 30,000 holes on real nodes: from eight threads, from 60 programs at once, amid queued signals, job control, kills and `exec`, under `seccomp` and `strace`, and through pauses of the node.
+Wherever the mapping was checked, it showed the hole at once and kept the stores beside it. No signal was lost, and sizes, times and `st_blocks` were right. The `EIO` of a lost lock still reached the program, and no call that succeeded before a kill of the node or guard lacked its hole.
+
+The fix stays, since the old bug lost data in silence. But it has two costs that were seen only with it:
+- With twelve programs that did nothing but punch, twelve kills of the guard gave 35 false `EIO`s, and twelve pauses of it gave 41.
+- Linux does not discard an ignored signal for a traced thread, and wakes another thread for it, as in [W17](W17-what-a-hold-does-to-programs.md). With no fault, that thread's `epoll_wait` gave `EINTR` in three runs of three, and its `write` to a full pipe was short in two of two.
+  `kernel/ignored_signal_during_a_punch.py` shows the first. No cure was tried. It would take tracing all the program's threads, as a hold does.

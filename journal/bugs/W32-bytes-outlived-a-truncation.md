@@ -21,3 +21,7 @@ Within some hundred rounds a truncation took 0.5 s. After it had returned, `send
 
 **What is left** (by reading; neither has been seen). The answer still takes the notice's size if the manager has to be asked, and answers neither fetch in time. That wait has to end, since the manager may be waiting for another machine's truncation, and that for this one.
 And a notice that the guard delays for over 250 ms can reach the kernel after the answer. The pages have been cut by then, but an append's position goes by that size until the next fill or `stat`.
+
+## Review
+A reviewer compared random truncations, stores, appends and holes with a model, on real nodes, while programs on the same machine and another opened and read the file. The old code gave four wrong answers in about 8,800 steps, and the new code none in about 11,000.
+Two machines also appended records and truncated one file at once. In 2,076 appends and 502 truncations, no record was seen torn or out of order, and every position was at the end of a record. A slow manager was not tried.
