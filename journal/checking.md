@@ -1056,3 +1056,9 @@ Verdict: sound. Each needs the option or its code. The drills and the differenti
   `debugged_punches` keeps the hang that is left in view, and showed it in its one run.
 - H22: the client tests' `KeepingKernel` does not drop a file's pages while a test says that one of them is being filled. Only the new tests in `roll_calls.rs` say so.
   **Verdict:** sound, by reading. With no fill begun, the new wait ends at once and the drop is the same as before. No older test begins one, and no assertion has changed.
+- T4: the lab's `pause` now returns only once a thread of each process has stopped, or after 2 s. On a host at a load of 400, `a_scenario_that_hangs_fails_and_its_cluster_comes_down` once found that a paused node had still answered.
+  A process's other threads run on until the one that was given `SIGSTOP` has had a core: a small program answered after that signal in 2 tries of 20. That this is what befell the test is an inference. The test is unchanged.
+  **Verdict:** awaited.
+- T4: the lab finds free loopback addresses by connecting to them, and no longer by binding them. In the same run, a new node found its port in use just after that probe.
+  A child that another test's thread has forked keeps the probe's socket until its `exec`, which is the inferred cause.
+  **Verdict:** awaited.

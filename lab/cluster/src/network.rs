@@ -5,7 +5,8 @@
 //! on a bridge would need a million entries, and each question would be flooded to every port.
 
 use std::ffi::OsStr;
-use std::net::{Ipv4Addr, SocketAddr, TcpListener, UdpSocket};
+use std::io::ErrorKind;
+use std::net::{Ipv4Addr, SocketAddr, TcpStream};
 use std::path::Path;
 use std::process::Command;
 
@@ -117,7 +118,9 @@ impl Network {
         }
         // One of five million places, below the ports that the kernel hands out, so that no other
         // cluster or connection is likely to take a node's address while it is down.
-        let is_free = |address| TcpListener::bind(address).is_ok() && UdpSocket::bind(address).is_ok();
+        // It is not probed by binding it, since a child that another thread has just forked would keep that socket.
+        let is_free =
+            |address| TcpStream::connect(address).is_err_and(|it| it.kind() == ErrorKind::ConnectionRefused);
         (0..LOOPBACK_TRIES)
             .map(|_| Network::Loopback { block: fastrand::u8(1..255), port: fastrand::u16(10_000..32_000) })
             .find(|network| (0..nodes).map(|node| network.address(node)).all(is_free))

@@ -323,7 +323,9 @@ impl Node<'_> {
     }
 
     pub fn pause(&self, scope: Scope) -> Result<()> {
-        self.signal_running(scope, Signal::STOP)
+        self.signal_running(scope, Signal::STOP)?;
+        self.processes(scope)?.into_iter().for_each(Process::await_stop);
+        Ok(())
     }
 
     pub fn resume(&self) -> Result<()> {

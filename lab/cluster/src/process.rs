@@ -1,9 +1,14 @@
 //! A process named by its number and its start time, so that a reused number is never signalled.
 
 use std::fs;
+use std::thread::sleep;
+use std::time::{Duration, Instant};
 
 use rustix::process::{Pid, Signal, kill_process};
 use serde::{Deserialize, Serialize};
+
+/// A process whose threads all wait in the kernel stops only later.
+const STOPPING_TIME_MAX: Duration = Duration::from_secs(2);
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Process {
@@ -33,6 +38,20 @@ impl Process {
             && let Some(pid) = Pid::from_raw(self.pid.cast_signed())
         {
             let _ = kill_process(pid, signal);
+        }
+    }
+
+    /// After `SIGSTOP`, the other threads run on until the one that was given the signal has had a core.
+    pub fn await_stop(self) {
+        let is_stopped =
+            |stat: String| stat.rsplit_once(") ").is_some_and(|(_, rest)| rest.starts_with(['T', 't']));
+        let has_stopped = || {
+            let threads = fs::read_dir(format!("/proc/{}/task", self.pid)).into_iter().flatten().flatten();
+            threads.flat_map(|task| fs::read_to_string(task.path().join("stat"))).any(is_stopped)
+        };
+        let limit = Instant::now() + STOPPING_TIME_MAX;
+        while self.is_alive() && !has_stopped() && Instant::now() < limit {
+            sleep(Duration::from_millis(1));
         }
     }
 
