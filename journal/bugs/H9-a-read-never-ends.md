@@ -28,3 +28,7 @@ Saves to such a file wait for the scan. That is 1.1 to 1.7 s in that case on a q
 **Found:** the manager took a user's killed reads for one slow reader, and doubled its turn each time. With a read killed every third of a second, saves on another machine waited 4 s within the first 16,
 and by the rule above that goes on to a minute. A scan now runs to its end whatever becomes of its caller, and a node has at most 256 (`client/src/reader.rs`).
 `reads_that_are_given_up_hold_saves_back_no_longer_than_others_do` fails without that.
+
+## On a starved host
+`known/busy_read.py` once ran out of its 60 s, in a `make test` beside other work, at a load of 400. It takes 3 to 13 s on one or two cores of its own. With two cores shared among 8 or 16 busy loops, it ran out in two runs of two, and no lease was lost.
+By the code, a scan that needs over 16 s of such a host first wastes turns of 2, 4, 8 and 16 s. To lengthen a turn while its reader keeps asking would spare those, and was not tried. The test and its limit are unchanged.
