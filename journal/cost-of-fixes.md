@@ -49,6 +49,9 @@ Such a punch also raises no `inotify` event.
 ## A later backup after a restore (L34)
 This was not timed. A start from a backup or a drained disk takes one more round of hellos, which is up to 2 s if a machine is off. Metadata from a history that a restore has left keeps its room until an operator deletes it.
 
+## A database on a full cluster (L37)
+This costs availability, and no time. Once stores to the shared memory of LMDB or of SQLite in WAL mode have been dropped, the programs that have it open get `SIGBUS`, and others `ENOLCK` until those have gone.
+
 ## Not timed
 - Each lookup notes what it found for its thread, and a `rename` or `rmdir` whose directory has just been moved or removed takes up to two more round trips ([W27](bugs/W27-a-moved-directory-was-shown-empty.md)).
 

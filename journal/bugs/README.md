@@ -43,6 +43,7 @@ The *first audit of the code* is the [hostile reading of `d214d2e`](../open-bugs
 - [L34](L34-a-later-backup-stopped-a-restored-cluster.md): One later backup stopped a restored cluster, and the advice then gave up all saves since.
 - [L35](L35-a-torn-backup-was-believed.md): A restored file of fragments was believed although it was torn.
 - [L36](L36-a-clean-stop-gave-up-early.md): A clean stop gave up on writes that were being saved, and exited with 0.
+- [L37](L37-a-full-cluster-turned-back-a-database-index.md): SQLite in WAL mode lost a confirmed commit as the cluster filled up.
 
 ## Security
 - [S1](S1-permissions-checked-too-early.md): A permission was checked before its change, and not in it.

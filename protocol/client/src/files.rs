@@ -197,8 +197,11 @@ pub(crate) struct OpenFile {
     pub birth: Cell<Option<u64>>,
     /// The process of each thread that has written through it since a descriptor of it was last closed.
     pub writers: RefCell<BTreeMap<u32, Option<u32>>>,
-    /// Whether stores to a mapping of the file have been dropped with a lock while it was open.
+    /// Whether stores to a mapping of the file have been dropped while it was open: with a lock, or at all if it
+    /// `shares_memory`.
     pub has_lost_stores: Cell<bool>,
+    /// Whether it has been granted the lock that SQLite and LMDB hold on the memory that their programs share.
+    pub shares_memory: Cell<bool>,
     /// Whether late stores that it may have made have been dropped. Each `close` fails until an `fsync` has said so.
     pub has_lost_late_stores: Cell<bool>,
     /// The last owner to have locked through it.
@@ -315,6 +318,7 @@ impl OpenFiles {
             birth: Cell::new(None),
             writers: RefCell::default(),
             has_lost_stores: Cell::new(false),
+            shares_memory: Cell::new(false),
             has_lost_late_stores: Cell::new(false),
             locker: Cell::new(None),
             found_user: Cell::new(None),
@@ -344,6 +348,11 @@ impl OpenFiles {
 
     pub fn handles_of(&self, file: &File) -> Vec<Rc<OpenFile>> {
         file.handles.borrow().iter().filter_map(|&handle| self.opened(handle).ok()).collect()
+    }
+
+    /// Whether a mapping of the file would go back in time if its pages were filled again.
+    pub fn has_lost_stores(&self, file: &File) -> bool {
+        self.handles_of(file).iter().any(|it| it.has_lost_stores.get())
     }
 
     /// A program that writes or touches a file after an `fsync` has reported its loss is mending it. But while a handle that has lost

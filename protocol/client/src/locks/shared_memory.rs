@@ -8,6 +8,9 @@
 //! A program first asks whether it could have that byte to itself. If so, it builds the file anew, and otherwise it trusts
 //! what is there. But the user that it found may lose its lock a moment later, and its last stores with it, so that the file
 //! knows nothing of its last commit. The lock is then refused too, and the next try builds the file anew.
+//!
+//! Stores can also be dropped while the lock is valid, as when they find no room. The file's pages are then not filled again,
+//! and nobody may join, until all who were using it have closed it.
 
 use larkfs_meta::{Lock, LockFamily, Refusal};
 
@@ -31,6 +34,11 @@ fn is_of_presence(lock: &Lock) -> bool {
         && lock.range.end == lock.range.start + 1
 }
 
+/// A program has been granted `lock`.
+pub(super) fn note_grant(opened: &OpenFile, lock: &Lock) {
+    opened.shares_memory.update(|shares| shares || !lock.exclusive && is_of_presence(lock));
+}
+
 /// A program has tested or tried `lock`, and has `found` somebody in its way or not.
 pub(super) fn note_question(opened: &OpenFile, lock: &Lock, found: Option<User>) {
     if lock.exclusive && is_of_presence(lock) {
@@ -46,6 +54,8 @@ impl Locks {
         let mut others =
             locks.all().filter(|(owner, _)| *owner != lock.owner && owner.family == lock.owner.family);
         let neighbour = others.find(|(_, it)| !it.is_lost && it.within(&lock.range).next().is_some());
+        // One that has lost stores leaves nothing behind that could be trusted.
+        let neighbour = neighbour.filter(|_| !self.files.has_lost_stores(file));
         neighbour.map_or(User::Stranger, |(_, it)| User::Neighbour(it.lease))
     }
 
@@ -84,11 +94,11 @@ impl Locks {
                     && self.session.lease() == Some(lease)
             }
         };
-        if may_join {
+        if may_join && !self.files.has_lost_stores(file) {
             return Ok(());
         }
         self.session.host().meters().add("client_databases_refused", 1);
-        tracing::debug!(ino = %file.ino, "a database that shares memory is in use on another machine, or just was");
+        tracing::debug!(ino = %file.ino, "a database that shares memory is or just was in use on another machine, or has lost stores");
         Err(Refusal::LocksFull.into())
     }
 }

@@ -85,8 +85,7 @@ impl Reader {
             if !self.may_fill(opened.file()).await? {
                 continue;
             }
-            // A mapping that has lost stores would go back in time.
-            if self.files.handles_of(opened.file()).iter().any(|handle| handle.has_lost_stores.get()) {
+            if self.files.has_lost_stores(opened.file()) {
                 return Err(Error::LockLost);
             }
             // The file has been opened for writing meanwhile.

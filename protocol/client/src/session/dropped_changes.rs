@@ -30,6 +30,8 @@ impl Session {
     pub fn note_dropped_stores(&self, file: &File) {
         file.stores_dropped_at.set(self.0.files.new_handle().0);
         let handles = self.0.files.handles_of(file);
+        // A database ignores a failed unlock, and would take an older index to mean that its last commits were never made.
+        handles.iter().filter(|it| it.shares_memory.get()).for_each(|it| it.has_lost_stores.set(true));
         self.note_dropped_writes(
             file,
             handles.iter().filter(|it| it.writable).filter_map(|it| it.process.get()),

@@ -122,3 +122,25 @@ fn a_second_machine_is_refused_while_a_block_of_the_index_is_saved_in_part() {
     assert!(!second.is_first());
     assert_eq!(second.join(), REFUSED);
 }
+
+#[test]
+fn memory_that_has_lost_stores_is_neither_filled_nor_joined_until_its_users_have_closed_it() {
+    for (seed, database) in (0..).zip(DATABASES) {
+        let (_world, ws) = cluster(seed, 5);
+        let (ws, ino) = (&ws[4], database.create(&ws[0]));
+        let fill = |handle| ws.run(async move |fs| fs.fill_pages(handle, 0, 4).await).map(drop);
+        let user = database.open(ws, ino, 1).start().handle;
+        assert_eq!(fill(user), Ok(()));
+        ws.run(async move |fs| fs.write_stores(user, 0, None, "new".into()).await).unwrap_err();
+        assert_eq!(fill(user), Err(Error::LockLost), "{database:?}");
+
+        let [early, late] = [2, 3].map(|pid| database.open(ws, ino, pid));
+        assert!(!early.is_first() && !late.is_first());
+        assert_eq!(early.join(), REFUSED, "{database:?}");
+        let owner = LockOwner { family: LockFamily::Fcntl, id: 1 };
+        ws.run(async move |fs| fs.flush(user, Some(owner)).await).unwrap_err();
+        ws.run(async move |fs| fs.release(user));
+        assert_eq!(late.join(), REFUSED, "{database:?}");
+        assert_eq!(fill(database.open(ws, ino, 4).start().handle), Ok(()), "{database:?}");
+    }
+}
