@@ -24,3 +24,9 @@ The checker's script for real mounts is not in the repository, since it judges b
 
 ## Cost
 Reasoned, not measured: a prepare that arrives during a roll call reads the shard's intents. No format changes.
+
+## Tries to break the fix
+A tester who did not write it found nothing, on real mounts. `storm split` with seed 70035 had no violation. Its longest waits were 20 s for a call and 29 s for a lock, both amid shifting partitions.
+In 14 pauses by the checker's scripts, no save took over 2.2 s and the reader kept its lease.
+In 32 turns a lock's holder was cut off as it saved, and the file's manager was paused as the lock passed on. Each such holder got `EIO`, nothing changed under the next holder, and no count was lost.
+Whether a commit was still in the network in each turn was not traced. About 19,000 renames and links, mostly across shards, went on amid 94 pauses of that manager. Each left exactly one name, and `fsck` was clean.

@@ -17,3 +17,7 @@ Other machines can see the change a moment before this kernel does. So they can 
 `and_of_one_whose_caller_was_killed_while_its_own_machine_dropped_pages`. No test kills a caller in the mount's own last waits, after the client has returned.
 
 **Cost** (reasoned). One notice and one question of the guard for each such killed call. No format changes.
+
+**Tries to break the fix.** A tester who did not write it found nothing, on real mounts. Callers were killed at random instants in `ftruncate`, `fallocate`, punches, writes and `chown`, with and without short pauses of another node.
+Then the file was either left alone, or at once rewritten from the same machine or another, and appended to. `sendfile`, a mapping and reads on two machines agreed after all 2,300 kills.
+Without the fix, 79 of 524 were wrong. That load compares sizes and contents, and not owners.
