@@ -1062,3 +1062,10 @@ Verdict: sound. Each needs the option or its code. The drills and the differenti
 - T4: the lab finds free loopback addresses by connecting to them, and no longer by binding them. In the same run, a new node found its port in use just after that probe.
   A child that another test's thread has forked keeps the probe's socket until its `exec`, which is the inferred cause.
   **Verdict:** awaited.
+- L34: a disk that is overruled now waits instead of catching up, since catching up lost data. So three tests in `later_backups.rs` now demand that it stops nobody, does not start and keeps its metadata.
+  They then empty it, as its log advises, and make their former checks of health and of every file. `a_machine_that_is_restored_from_a_later_backup_than_the_cluster_catches_up` now ends in `waits_until_it_is_emptied`,
+  and `a_drained_machine_that_missed_the_restore_catches_up` in `waits_too`. `so_does_one_whose_network_comes_up_after_it` also restarts the node that waits. Two checks of `abandoned.*` have become checks that `raft.db` is in its place,
+  and `one_that_had_joined_after_the_backups_waits_and_harms_nobody` makes that check too. The tester's `moved_back_in_turn.py` has gained one step: it restarts the nodes whose logs ask for that.
+  **Verdict:** awaited.
+- L34: the planted bug `old-disk-votes.patch` was made to apply to the changed lines. It still takes every answer for a voucher.
+  **Verdict:** awaited.

@@ -47,7 +47,7 @@ Each was timed once over 200 calls on a busy host, with a store to the mapping b
 Such a punch also raises no `inotify` event.
 
 ## A later backup after a restore (L34)
-This was not timed. A start from a backup or a drained disk takes one more round of hellos, which is up to 2 s if a machine is off. Metadata from a history that a restore has left keeps its room until an operator deletes it.
+This was not timed. A start from a backup or a drained disk takes one more round of hellos, which is up to 2 s if a machine is off. If it is from a history that a restore has left, it waits for an operator.
 
 ## A database on a full cluster (L37)
 This costs availability, and no time. Once stores to the shared memory of LMDB or of SQLite in WAL mode have been dropped, the programs that have it open get `SIGBUS`, and others `ENOLCK` until those have gone.

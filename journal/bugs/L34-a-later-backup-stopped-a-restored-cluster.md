@@ -16,21 +16,22 @@ A node that starts from a disk that shows that it is a copy, or from a drained o
 and every member with duties has taken a lease since the fork (`council/src/contacts/forks.rs`). Old snapshots that start by accident lack the machines with later disks, so they still stop, also for a disk that a `chown` has made look like a copy.
 An original disk with duties stops the others as before.
 
-The node that is overruled forgets its map, and catches up as an old disk does (`council/src/boot/left_behind.rs`).
-- Its metadata is renamed to `abandoned.*`, and never deleted. As `aside.*` it would be deleted although no shard has what it holds. And until then `accept-loss` could prefer it to the live logs, since terms of two histories cannot be compared.
-- If its number was given out after the fork, and the cluster does not have that number at its address, the number may be another machine's. It then leaves its disk as it is, says so, and answers nobody.
+The node that is overruled keeps its metadata and its fragments, and waits until it is restarted (`council/src/boot/left_behind.rs`). Its log names both ways out: to follow the restored cluster, and to go back to its own history.
+It answers no hello meanwhile, so a member that restarts does not stop for it, and `accept-loss` does not go on from it.
 
 Where a cluster still stops, the log and the guide now name the way that keeps the saves first, and the log no longer advises `accept-loss`.
 
 | Option | |
 |---|---|
 | Every copy gives way | Among backups of different ages, the oldest would win by starting first. Rejected |
-| The copy only waits | The guide promises that one machine catches up by itself. Kept for a number that is in doubt |
+| The node that is overruled catches up | This landed first, and lost data: see the review. Removed |
+| Only a drained disk catches up | Nothing proves that it holds nothing: it keeps moved fragments for a while, and its map may be out of date. Rejected |
 | Nodes that have not started overrule too | One machine that has missed a second restore would then have all the restored ones give up their metadata. Rejected |
 
 ## The tests
 `protocol/node/tests/simulated/later_backups.rs`. Four tests fail without the fix: a later backup on 3, 4, 7 and 12 nodes, one whose network comes up late, and two drained machines.
-Two more show that an original disk, and a copy beside a part of the cluster, still stop it. The tester's script was run again on 3, 4 and 12 real nodes.
+Two more show that an original disk, and a copy beside a part of the cluster, still stop it.
+`later_directories_that_are_moved_back_in_turn_keep_their_files` and `operations/moved_back_in_turn.py` are the review's case.
 
 ## What is left
 Both have a test that is expected to fail. In both, the one machine must be switched off first.
@@ -41,9 +42,10 @@ Both have a test that is expected to fail. In both, the one machine must be swit
 
 ## The cost (reasoned)
 - A start from a copy or a drained disk takes one more survey, which is up to 2 s if a machine that it asks is off.
-- `abandoned.*` takes disk beyond `capacity` until an operator deletes it. Fragments that only the abandoned history needs are swept, so that history lives on only in the backups.
+- A machine with a later disk does not catch up by itself. It is down until an operator acts.
+- An operator who puts the later directories back one at a time must restart the nodes that wait. Before the fix they went on by themselves.
 - A drained machine alone no longer stops old snapshots of all the machines with duties.
-- Formats: `Hello.may_yield`, `Greeting.may_yield` and `Greeting.overrules`; the files `abandoned.*`.
+- Formats: `Hello.may_yield`, `Greeting.may_yield` and `Greeting.overrules`.
 
 ## Review
 A second tester **broke the fix as it first landed**, on real nodes. A directory that has been moved to another file system and back shows as a copy, although it is the only one.
@@ -52,3 +54,9 @@ All machines were restored to Monday for a moment, and their own directories wer
 
 The case that the fix is for held. On three and five nodes under load, machines got the later backup in twelve rounds, and in six of those were killed within 0.6 s of their start. No other node stopped, and every file was right with one or two others down.
 A drained machine that had missed the restore caught up, and was then retired.
+
+**The mend** was to remove the catching up, with the renaming of metadata to `abandoned.*` that it needed. The first fix took a copy for the only copy of nothing, and a disk cannot know that. Now every disk that is overruled waits.
+
+The simulated test of that case then showed a second way to lose a later disk's metadata, which by the code is older than the first fix. If the restored cluster had run for long enough, its nodes had seen higher stamps from the old copy
+than the later disk had. They stopped and were restarted, and the later disk took their word that it was old, and set its metadata aside. A higher stamp now counts only if its node also answers a hello, and was not rolled back (`boot/vouching.rs`).
+Otherwise that node counts as down. It costs an old disk one more hello.

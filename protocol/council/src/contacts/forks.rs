@@ -5,15 +5,15 @@
 //! carries the caller's [lineage](larkfs_map::Lineage). Where two have forked, neither believes the other, and the side
 //! that was rolled back stops.
 //!
-//! That is to save what only the other side has. So a cluster that was restored as a whole does not stop for a disk that has the
-//! only copy of nothing. It *overrules* that disk, which is then left behind.
+//! A cluster that was restored as a whole does not stop for a backup or a drained disk, though. It *overrules* that disk, which
+//! is left behind as it is.
 
 use std::collections::BTreeSet;
-use std::net::SocketAddr;
 use std::rc::Rc;
 use std::time::Duration;
 
 use futures::{StreamExt, stream};
+use larkfs_base::NodeId;
 use larkfs_host::rpc::Peer;
 use larkfs_map::{ClusterMap, Kinship, Mark, View};
 
@@ -25,15 +25,6 @@ const TOLD_AT_ONCE_MAX: usize = 64;
 /// A node that must stop first answers the caller, who then tells the rest of its side.
 const ANSWER_TIME: Duration = Duration::from_millis(100);
 const ROLLED_BACK: &str = "its council was started from old disks, and a node with a later disk has come up";
-
-/// What a node knows of the cluster that has overruled it.
-#[derive(Clone, Copy)]
-pub struct LeftBehind {
-    /// The version at which the two histories fork.
-    pub at: u64,
-    /// Where that cluster has the member with this node's number.
-    pub address: Option<SocketAddr>,
-}
 
 impl Contacts {
     /// As it is on this node's disk.
@@ -62,23 +53,23 @@ impl Contacts {
         self.book.borrow_mut().council.version = 0;
     }
 
-    /// For a node that has the only copy of nothing. It must call [`Contacts::settle_offer`] before it starts its replicas.
+    /// For a node on a backup or a drained disk. It must call [`Contacts::settle_offer`] before it starts its replicas.
     pub fn offer_to_yield(&self) {
         self.may_yield.set(true);
     }
 
     pub fn is_left_behind(&self) -> bool {
-        self.left_behind.get().is_some()
+        self.is_left_behind.get()
     }
 
     /// Returns whether the offer was taken. If not, it is withdrawn.
-    pub async fn settle_offer(&self) -> Option<LeftBehind> {
+    pub async fn settle_offer(&self) -> bool {
         // The seats may have come within reach only since the last survey, in time to be asked for their stamps.
         if self.may_yield.get() && !self.is_left_behind() {
             self.survey().await;
         }
         self.may_yield.set(false);
-        self.left_behind.take()
+        self.is_left_behind()
     }
 
     /// Whether this node's council works, and every member with duties has joined it since it was rolled back to before `at`.
@@ -88,6 +79,12 @@ impl Contacts {
         let absent = map.members.iter().filter(|(_, member)| member.lease_epoch < at);
         let absent: BTreeSet<_> = absent.map(|(&node, _)| node).collect();
         self.has_lease() && without_duties(&map, absent.clone()) == absent
+    }
+
+    /// Whether `node` answers, and has not run under a council that was rolled back to before this node's map.
+    pub async fn is_witness(&self, node: NodeId) -> bool {
+        let greeting = self.rpc.call(node, &self.hello(), HELLO_TIME_MAX).await;
+        greeting.is_ok_and(|greeting| !matches!(greeting.kinship, Kinship::OtherRolledBack { .. }))
     }
 
     pub(super) fn hello(&self) -> Hello {
@@ -119,13 +116,11 @@ impl Contacts {
     /// Stops whichever side was rolled back. If that is this node's, and it has not started, returns where it forked.
     pub(super) async fn heed_forks(&self, greetings: impl Iterator<Item = &Greeting>) -> Option<u64> {
         let (mut rolled_back_at, mut is_other_running) = (None, false);
-        let (mut overruled, mut is_own_side_at_work) = (None, false);
+        let (mut is_overruled, mut is_own_side_at_work) = (false, false);
         for greeting in greetings {
             match greeting.kinship {
                 Kinship::RolledBack { at } if greeting.may_yield && self.is_restored_whole(at) => {}
-                Kinship::OtherRolledBack { at } if greeting.overrules => {
-                    overruled = Some(LeftBehind { at, address: greeting.address });
-                }
+                Kinship::OtherRolledBack { .. } if greeting.overrules => is_overruled = true,
                 Kinship::RolledBack { at } => rolled_back_at = Some(at),
                 Kinship::OtherRolledBack { .. } => is_other_running |= greeting.map_version > 0,
                 Kinship::SameLine => is_own_side_at_work |= greeting.has_lease,
@@ -133,8 +128,8 @@ impl Contacts {
             }
         }
         // If both sides work, the restored one is a trial of the backups.
-        if overruled.is_some() && self.may_yield.get() && !is_own_side_at_work {
-            self.left_behind.set(overruled);
+        if is_overruled && self.may_yield.get() && !is_own_side_at_work {
+            self.is_left_behind.set(true);
             return None;
         }
         if rolled_back_at.is_some() && self.view.get().is_some() {

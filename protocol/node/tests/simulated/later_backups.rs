@@ -60,17 +60,28 @@ fn halted(studio: &Studio) -> Vec<usize> {
     (0..studio.computers.len()).filter(|&index| studio.computers[index].halted().is_some()).collect()
 }
 
+/// Starts a node, which must stop nobody, and neither start nor give up its metadata.
+fn assert_waits(studio: &Studio, index: usize) {
+    let started = studio.start(index, studio.through(0));
+    assert_eq!(halted(studio), [0; 0]);
+    assert!(!started.is_ready());
+    assert_keeps_metadata(studio, index);
+}
+
+fn assert_keeps_metadata(studio: &Studio, index: usize) {
+    let disk = studio.computers[index].disk();
+    assert!(disk.size_of("raft.db") > 0 && disk.size_of("aside.1.raft.db") == 0, "on node {index}");
+}
+
 #[test]
-fn a_machine_that_is_restored_from_a_later_backup_than_the_cluster_catches_up() {
+fn a_machine_that_is_restored_from_a_later_backup_than_the_cluster_waits_until_it_is_emptied() {
     for (seed, nodes) in [3, 4, 12, 3, 4, 7].into_iter().enumerate() {
         let (mut project, tuesday) = restored_to_monday(seed as u64, nodes);
-        let last = project.studio.computers[nodes - 1].clone();
-        last.disk().restore(&tuesday);
-        start(&project.studio, nodes - 1);
-        assert_eq!(halted(&project.studio), [0; 0], "in seed {seed}");
+        project.studio.computers[nodes - 1].disk().restore(&tuesday);
+        assert_waits(&project.studio, nodes - 1);
         assert_eq!(ask(&project.studio, 0, &[], false), Ok(None), "in seed {seed}");
+        reimage(&project.studio, &[nodes - 1]);
         assert_eq!(assert_recovered(&mut project), [].into(), "in seed {seed}");
-        assert!(last.disk().size_of("abandoned.1.raft.db") > 0, "in seed {seed}");
     }
 }
 
@@ -85,8 +96,42 @@ fn so_does_one_whose_network_comes_up_after_it() {
         studio.run_for(seconds(1.0 + 0.7 * seed as f64));
         studio.world.heal();
         assert_eq!(halted(studio), [0; 0], "in seed {seed}");
+        studio.kill(2);
+        assert_waits(studio, 2);
+        reimage(studio, &[2]);
         studio.wait_until_ok(2, seconds(60.0));
         assert_eq!(project.failing_reads(), [].into(), "in seed {seed}");
+    }
+}
+
+/// A directory that has been moved between file systems shows as a copy, and is the only one.
+#[test]
+fn later_directories_that_are_moved_back_in_turn_keep_their_files() {
+    for (seed, nodes) in [3, 4, 5, 7].into_iter().enumerate() {
+        for pause_s in [0.2, 1.0, 3.0, 30.0] {
+            println!("On {nodes} nodes, {pause_s} s apart");
+            let mut project = Project::save(seed as u64, nodes, &SIZES);
+            let monday = back_up(&project.studio);
+            project.save_more("tuesday");
+            let (studio, mut parked) = (&project.studio, Vec::new());
+            while_stopped(studio, nodes, |index| {
+                parked.push(studio.computers[index].disk().copy().file_by_file());
+                studio.computers[index].disk().restore(&monday[index]);
+            });
+            // The restored cluster runs for longer than the later one had, so its stamps are the higher ones.
+            (0..100).for_each(|number| project.write(number % nodes, &format!("friday {number}"), 100));
+            studio.run_for(seconds(120.0));
+            for (index, directory) in parked.iter().enumerate() {
+                studio.kill(index);
+                studio.computers[index].disk().restore(directory);
+                start(studio, index);
+                supervise(studio, pause_s);
+                (0..=index).for_each(|index| assert_keeps_metadata(studio, index));
+            }
+            supervise(studio, 30.0);
+            while_stopped(studio, nodes, drop);
+            assert_eq!(assert_recovered(&mut project), [].into());
+        }
     }
 }
 
@@ -123,11 +168,11 @@ fn and_so_does_a_copy_if_only_some_machines_have_gone_back() {
     studio.computers[2].disk().restore(&later[2]);
     start(studio, 2);
     assert_eq!(halted(studio), [0, 1]);
-    assert_eq!(studio.computers[2].disk().size_of("abandoned.1.raft.db"), 0);
+    assert_keeps_metadata(studio, 2);
 }
 
 #[test]
-fn a_drained_machine_that_missed_the_restore_catches_up() {
+fn a_drained_machine_that_missed_the_restore_waits_too() {
     let mut project = Project::save(0, 7, &SIZES);
     drain_and_stop(&project.studio, 6);
     let (studio, mut monday) = (&project.studio, Vec::new());
@@ -138,8 +183,8 @@ fn a_drained_machine_that_missed_the_restore_catches_up() {
     studio.stop(6);
     restore_and_work_on(&mut project, &monday);
 
-    start(&project.studio, 6);
-    assert_eq!(halted(&project.studio), [0; 0]);
+    assert_waits(&project.studio, 6);
+    reimage(&project.studio, &[6]);
     project.studio.wait_until_ok(6, seconds(60.0));
     assert_eq!(assert_recovered(&mut project), [].into());
 }
@@ -159,9 +204,7 @@ fn one_that_had_joined_after_the_backups_waits_and_harms_nobody() {
 
     let studio = &project.studio;
     studio.save(0, "scene", MIB);
-    let started = studio.start(6, studio.through(0));
-    assert_eq!(halted(studio), [0; 0]);
-    assert!(!started.is_ready() && studio.computers[6].disk().size_of("raft.db") > 0);
+    assert_waits(studio, 6);
     studio.stop(1);
     start(studio, 1);
     studio.assert_holds(1, "scene", MIB);

@@ -2,9 +2,6 @@
 //!
 //! A store that is old or damaged must never vote again, but it may hold the last copy of a group. So its files are only
 //! renamed, to `aside.N.` and their former names, and are kept until every group is known to be safe without them.
-//!
-//! A store from a history that the cluster has left is renamed to `abandoned.N.` instead. Its terms say nothing about which log
-//! is the later one, so no group may go on from it. And no group has what it holds, so only an operator deletes it.
 
 use std::io;
 use std::sync::Arc;
@@ -14,27 +11,18 @@ use larkfs_host::disk::{Disk, DiskSpace, File, Provenance};
 use super::recovery::{CHECK_WANTED, DATABASE, LOGS};
 
 const PREFIX: &str = "aside.";
-const ABANDONED_PREFIX: &str = "abandoned.";
 
 fn name_in(number: u32, name: &str) -> String {
     format!("{PREFIX}{number}.{name}")
 }
 
-pub fn set_aside(disk: &dyn Disk) -> io::Result<()> {
-    rename_store(disk, PREFIX)
-}
-
-pub fn abandon(disk: &dyn Disk) -> io::Result<()> {
-    rename_store(disk, ABANDONED_PREFIX)
-}
-
 /// The database goes last, so that after a crash the rest follow under the same number.
-fn rename_store(disk: &dyn Disk, prefix: &str) -> io::Result<()> {
+pub fn set_aside(disk: &dyn Disk) -> io::Result<()> {
     let names = disk.list()?;
-    let number = numbers(disk, prefix)?.into_iter().max().map_or(1, |last| last.saturating_add(1));
+    let number = numbers(disk)?.into_iter().max().map_or(1, |last| last.saturating_add(1));
     for name in [CHECK_WANTED, LOGS[0], LOGS[1], DATABASE] {
         if names.iter().any(|other| other == name) {
-            disk.rename(name, &format!("{prefix}{number}.{name}"))?;
+            disk.rename(name, &name_in(number, name))?;
             disk.sync_names()?;
         }
     }
@@ -42,9 +30,9 @@ fn rename_store(disk: &dyn Disk, prefix: &str) -> io::Result<()> {
 }
 
 /// Of the stores that have a database.
-fn numbers(disk: &dyn Disk, prefix: &str) -> io::Result<Vec<u32>> {
+fn numbers(disk: &dyn Disk) -> io::Result<Vec<u32>> {
     let number =
-        |name: &String| name.strip_prefix(prefix)?.strip_suffix(DATABASE)?.strip_suffix('.')?.parse().ok();
+        |name: &String| name.strip_prefix(PREFIX)?.strip_suffix(DATABASE)?.strip_suffix('.')?.parse().ok();
     Ok(disk.list()?.iter().filter_map(number).collect())
 }
 
@@ -58,7 +46,7 @@ pub fn discard_all(disk: &dyn Disk) -> io::Result<()> {
 }
 
 pub fn all(disk: Arc<dyn Disk>) -> io::Result<Vec<Aside>> {
-    Ok(numbers(&*disk, PREFIX)?.into_iter().map(|number| Aside { disk: disk.clone(), number }).collect())
+    Ok(numbers(&*disk)?.into_iter().map(|number| Aside { disk: disk.clone(), number }).collect())
 }
 
 /// One store, under the names that its files once had.
