@@ -60,3 +60,5 @@ A drained machine that had missed the restore caught up, and was then retired.
 The simulated test of that case then showed a second way to lose a later disk's metadata, which by the code is older than the first fix. If the restored cluster had run for long enough, its nodes had seen higher stamps from the old copy
 than the later disk had. They stopped and were restarted, and the later disk took their word that it was old, and set its metadata aside. A higher stamp now counts only if its node also answers a hello, and was not rolled back (`boot/vouching.rs`).
 Otherwise that node counts as down. It costs an old disk one more hello.
+
+The first fix also wrote the note `origin` before a clone of a running node had been refused, which failed a test in `bad_input.rs`. The question whether a disk is a copy now writes nothing.

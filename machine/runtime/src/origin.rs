@@ -25,14 +25,29 @@ const COPIED: &str = "copied\n";
 
 /// With no note, the files are claimed as they are: removing it is how an operator vouches for them.
 pub fn provenance(directory: &fs::File, names: &[&str]) -> io::Result<Provenance> {
+    let Some((is_copy, note)) = compare_with_note(directory, names)? else {
+        return claim(directory, names).map(|()| Provenance::Vouched);
+    };
+    // The next write would wipe out a change time.
+    if is_copy && note != COPIED.as_bytes() {
+        write_note(directory, COPIED)?;
+    }
+    Ok(if is_copy { Provenance::Copy } else { Provenance::Original })
+}
+
+/// Writes nothing.
+pub fn shows_copy(directory: &fs::File, names: &[&str]) -> io::Result<bool> {
+    Ok(compare_with_note(directory, names)?.is_some_and(|(is_copy, _)| is_copy))
+}
+
+/// Whether the files are a copy, and the note. `None` if there is no note.
+fn compare_with_note(directory: &fs::File, names: &[&str]) -> io::Result<Option<(bool, Vec<u8>)>> {
     let mut note_file = match open_in(directory, NOTE, OFlags::RDONLY) {
-        Err(error) if error.kind() == ErrorKind::NotFound => {
-            return claim(directory, names).map(|()| Provenance::Vouched);
-        }
+        Err(error) if error.kind() == ErrorKind::NotFound => return Ok(None),
         file => file?,
     };
     let mut note = Vec::new();
-    // A note in a bad sector vouches for nothing, and is replaced below.
+    // A note in a bad sector vouches for nothing, and will be replaced.
     if note_file.read_to_end(&mut note).is_err() {
         note.clear();
     }
@@ -42,11 +57,7 @@ pub fn provenance(directory: &fs::File, names: &[&str]) -> io::Result<Provenance
     let is_copy = note != describe(&files).as_bytes()
         || files.iter().max_by_key(|file| (file.ctime(), file.ctime_nsec())).is_some_and(is_backdated)
         || note_file.metadata()?.modified()? != UNIX_EPOCH;
-    // The next write would wipe out a change time.
-    if is_copy && note != COPIED.as_bytes() {
-        write_note(directory, COPIED)?;
-    }
-    Ok(if is_copy { Provenance::Copy } else { Provenance::Original })
+    Ok(Some((is_copy, note)))
 }
 
 pub fn claim(directory: &fs::File, names: &[&str]) -> io::Result<()> {

@@ -38,6 +38,10 @@ pub trait Disk: Send + Sync {
     /// Whether these files show signs of having been put back from a copy since they were claimed. Not every
     /// copy does.
     fn provenance(&self, names: &[&str]) -> io::Result<Provenance>;
+    /// Whether [`Disk::provenance`] would say that they are a copy. A disk that writes a note there must write none here.
+    fn shows_copy(&self, names: &[&str]) -> io::Result<bool> {
+        Ok(self.provenance(names)? == Provenance::Copy)
+    }
     /// Durably takes these files for the originals.
     fn claim(&self, names: &[&str]) -> io::Result<()>;
 }

@@ -109,16 +109,7 @@ pub fn recover(disk: &dyn Disk, is_doubted: bool) -> Result<Recovered, OpenError
 }
 
 pub fn is_copy(disk: &dyn Disk) -> io::Result<bool> {
-    if !disk.list()?.iter().any(|name| name == DATABASE) {
-        return Ok(false);
-    }
-    let provenance = disk.provenance(&LOGS)?;
-    // The disk says so only once.
-    if provenance == Provenance::Vouched {
-        ask_for_check(disk);
-        mark_as_copy(disk)?;
-    }
-    Ok(provenance == Provenance::Copy)
+    Ok(disk.list()?.iter().any(|name| name == DATABASE) && disk.shows_copy(&LOGS)?)
 }
 
 /// Spares the next start the check of every page.
