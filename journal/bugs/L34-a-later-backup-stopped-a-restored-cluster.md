@@ -29,9 +29,10 @@ Where a cluster still stops, the log and the guide now name the way that keeps t
 | Nodes that have not started overrule too | One machine that has missed a second restore would then have all the restored ones give up their metadata. Rejected |
 
 ## The tests
-`protocol/node/tests/simulated/later_backups.rs`. Four tests fail without the fix: a later backup on 3, 4, 7 and 12 nodes, one whose network comes up late, and two drained machines.
+`protocol/node/tests/simulated/later_backups.rs`. Four tests were written to fail without the fix: a later backup on 3, 4, 7 and 12 nodes, one whose network comes up late, and two drained machines.
 Two more show that an original disk, and a copy beside a part of the cluster, still stop it.
-`later_directories_that_are_moved_back_in_turn_keep_their_files` and `operations/moved_back_in_turn.py` are the review's case.
+`later_directories_that_are_moved_back_in_turn_keep_their_files` and `operations/moved_back_in_turn.py` are the review's case. The script fails with the first fix, and passes on three nodes, plain and hasty, and on five, hasty.
+The first tester's script was run again on 3 and 4 real nodes, with one more step: the machine that waited was given Monday's backup, or an empty directory. Nobody stopped, and every file was right.
 
 ## What is left
 Both have a test that is expected to fail. In both, the one machine must be switched off first.

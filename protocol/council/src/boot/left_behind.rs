@@ -3,7 +3,7 @@
 //! A later disk usually stops a council that was started from old ones. A backup or a drained disk
 //! [waits](crate::contacts::Contacts::offer_to_yield) instead, if the restored cluster works and every machine with duties has
 //! joined it since the fork. It must not catch up: a directory that was moved between file systems shows as a copy too, and may
-//! be the only one. Only the operator knows which history he wants.
+//! be the only one. Only the operator knows which history is wanted.
 
 use larkfs_host::rpc::{Rpc, Service};
 use larkfs_map::{ClusterMap, Standing};
