@@ -323,8 +323,15 @@ impl Node<'_> {
     }
 
     pub fn pause(&self, scope: Scope) -> Result<()> {
-        self.signal_running(scope, Signal::STOP)?;
-        self.processes(scope)?.into_iter().for_each(Process::await_stop);
+        Node::pause_together(std::slice::from_ref(self), scope)
+    }
+
+    /// Signals them all before it waits for any, so that none has time to notice the others' silence.
+    pub fn pause_together(nodes: &[Node], scope: Scope) -> Result<()> {
+        nodes.iter().try_for_each(|node| node.signal_running(scope, Signal::STOP))?;
+        for node in nodes {
+            node.processes(scope)?.into_iter().for_each(Process::await_stop);
+        }
         Ok(())
     }
 

@@ -247,7 +247,7 @@ impl Drill {
             | Drill::Blackout
             | Drill::ZoneLoss => {
                 // Frozen first, so that none outlives the others by enough to react.
-                victims.iter().try_for_each(|node| node.pause(Scope::WithGuard))?;
+                Node::pause_together(victims, Scope::WithGuard)?;
                 if self.needs_volumes() {
                     victims.iter().try_for_each(|node| node.volume()?.cut_power())?;
                 }
