@@ -1058,10 +1058,14 @@ Verdict: sound. Each needs the option or its code. The drills and the differenti
   **Verdict:** sound, by reading. With no fill begun, the new wait ends at once and the drop is the same as before. No older test begins one, and no assertion has changed.
 - T4: the lab's `pause` now returns only once a thread of each process has stopped, or after 2 s. On a host at a load of 400, `a_scenario_that_hangs_fails_and_its_cluster_comes_down` once found that a paused node had still answered.
   A process's other threads run on until the one that was given `SIGSTOP` has had a core: a small program answered after that signal in 2 tries of 20. That this is what befell the test is an inference. The test is unchanged.
+  **Verdict:** by reading, as strict for a single node. The signal is the same, no assertion or limit has changed, and a pause can only last longer. A scenario that expects a paused node's silence can now rely on it.
+  But it was less strict for the drills that freeze several nodes before they kill them or cut their power. Each node was now awaited before the next was signalled, so on a busy host the last could notice that the first had gone. The next entry mends that.
+- T4: those drills again signal all their victims at once, and only then wait for them (`Node::pause_together`). The reviewer of the entry above made this change.
   **Verdict:** awaited.
 - T4: the lab finds free loopback addresses by connecting to them, and no longer by binding them. In the same run, a new node found its port in use just after that probe.
   A child that another test's thread has forked keeps the probe's socket until its `exec`, which is the inferred cause.
-  **Verdict:** awaited.
+  **Verdict:** as strict, by reading. It only chooses addresses before a cluster starts, and no workload, fault or assertion depends on it.
+  The new probe misses a port that is taken for UDP alone, or is bound with no listener. The choice is one of five million, and such a clash could fail a start but not pass a test.
 - L34: a disk that is overruled now waits instead of catching up, since catching up lost data. So three tests in `later_backups.rs` now demand that it stops nobody, does not start and keeps its metadata.
   They then empty it, as its log advises, and make their former checks of health and of every file. `a_machine_that_is_restored_from_a_later_backup_than_the_cluster_catches_up` now ends in `waits_until_it_is_emptied`,
   and `a_drained_machine_that_missed_the_restore_catches_up` in `waits_too`. `so_does_one_whose_network_comes_up_after_it` also restarts the node that waits. Two checks of `abandoned.*` have become checks that `raft.db` is in its place,

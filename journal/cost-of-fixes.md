@@ -21,7 +21,7 @@ The builds were release builds without link-time optimisation, of `d214d2e` and 
 The last column is reasoned: no fix was timed by itself. Later commits were not timed, and nor were the peak or anything on capped links.
 
 ## The operator's tools
-These were not measured. `df` counts data twice while a drain copies it (B13). Three or four serving machines are `degraded` while drained ones that are up make them five (B14).
+These were not measured. `df` counts data twice while a drain copies it, so a nearly full cluster can say `full` and refuse `fallocate` meanwhile (B13). Three or four serving machines are `degraded` while drained ones that are up make them five (B14).
 `fsck` and `accept-loss` ask every shard for its records of losses, which takes a new call, and walk the tree up to three times if they have missed an unreadable file (W31).
 
 ## The later fixes
@@ -44,7 +44,8 @@ Each was timed once over 200 calls on a busy host, with a store to the mapping b
 | `ftruncate` that adds 100 bytes | 5 | 15 | The guard drops the last page and raises the size first (L32) |
 | Punching 4,000 bytes | 3 | 6 | The guard catches the caller (L33) |
 
-Such a punch also raises no `inotify` event.
+Such a punch also raises no `inotify` event. An ignored signal can interrupt the program's other threads during it, and it gives a false `EIO` if the guard is killed or paused just then.
+Where programs stored to each new part and another machine wrote it at once, a round with `ftruncate` took 0.3 s, where it took 0.05 to 0.09 s.
 
 ## A later backup after a restore (L34)
 This was not timed. A start from a backup or a drained disk takes one more round of hellos, which is up to 2 s if a machine is off. If it is from a history that a restore has left, it waits for an operator.
@@ -53,7 +54,14 @@ This was not timed. A start from a backup or a drained disk takes one more round
 This costs availability, and no time. Once stores to the shared memory of LMDB or of SQLite in WAL mode have been dropped, the programs that have it open get `SIGBUS`, and others `ENOLCK` until those have gone.
 
 ## Not timed
+The fixes for W26 and W28 have no known cost.
 - Each lookup notes what it found for its thread, and a `rename` or `rmdir` whose directory has just been moved or removed takes up to two more round trips ([W27](bugs/W27-a-moved-directory-was-shown-empty.md)).
-
-## A killed program's change (W34)
-This was not timed. A change that takes effect after its caller has been killed costs one notice to the kernel and one question of the guard. Other calls send nothing more.
+- A file that is all hole shows 512 bytes in `du` while it is mapped and open for writing, and `tar --sparse` can warn that a file with unsaved stores has changed ([W29](bugs/W29-a-sparse-archive-missed-stores.md)).
+- A truncation that meets a notice of growth can ask for the size a second time, which takes up to 250 ms more if the manager is slow ([W32](bugs/W32-bytes-outlived-a-truncation.md)).
+- A change that takes effect after its caller has been killed costs one notice to the kernel and one question of the guard ([W34](bugs/W34-a-killed-change-left-an-old-size.md)).
+- If a file is closed while stores to it wait for room, the next unlock of each program that may have mapped it gives `EIO`, even if they are saved in the end. After an `exit`, that is every lock on the machine ([L30](bugs/L30-an-unlock-hid-dropped-changes.md)).
+- After a restore or a move of its directory, a node reads its whole store once, and status is `degraded` for that long ([L35](bugs/L35-a-torn-backup-was-believed.md)).
+- A clean stop, and so a shutdown, lasts as long as its writes take to save, up to about ten minutes. It used to give them up after 20 s ([L36](bugs/L36-a-clean-stop-gave-up-early.md)).
+- Each reading of a caller's memory takes a second short-lived thread ([S8](bugs/S8-waiting-writes-took-memory.md)).
+- A node that has restarted itself after an upgrade has the process name `exe` ([H21](bugs/H21-a-node-could-not-restart-after-an-upgrade.md)).
+- A prepare that arrives during a roll call reads the shard's intents, and may be told to start again ([H22](bugs/H22-a-fill-and-a-roll-call-waited-for-each-other.md)).

@@ -35,6 +35,6 @@ Reasoned, not measured.
 - A lock came back although `F_GETLK` had told another machine that it was free. A supervisor that tests a worker's lock would clear up after a worker that then carried on. Such an answer now costs the absent holder its lock
   (`a_lock_that_another_node_has_been_told_is_free_is_not_given_back`). The test for a shared-memory database asks that question, so it now looks at the file first: each shared lock of byte 0 or 128 alone costs a small read.
 - No way was found, by reading, to give a lock back beside another holder: the grant and the forgetting are one record.
-- An ordinary file is taken for a database only if byte 128 alone is shared and its size is 3 or a multiple of 32 KiB, or if byte 0 is and it begins with LMDB's number. No such program is known, but it would be refused on a second machine.
+- An ordinary file is taken for a database only if byte 128 alone is shared and its size is 3 or a multiple of 32 KiB, or if byte 0 is and it begins with LMDB's number. No such program is known, but it would be refused on a second machine. `programs/lock_like_a_database.py` shows that.
 - Three scripts of L1 and L2 had no rival for their lock, so they no longer lost it. Each now runs both ways.
 - Both scenarios of `databases.py` fail on d214d2e: the first because a database stops making progress, the second because WAL mode is not refused.

@@ -70,3 +70,4 @@ Writes that were dropped for want of room before an unlock are reported by their
 - *Not tried.* If the opener lives, a holder that has been sent its descriptor is told only if it still has that descriptor as it unlocks, or has had a page filled. What its children have is not looked at.
   All four unlocks of `outside/descriptor_sent_under_a_lock.py opener_lives` succeed with their byte lost, with or without the search. Failing every holder's unlock would cure it, and would bring the false error to all such mappings.
 - *Not tried.* An orphan that has inherited the mapping is likewise missed if the opener lives and keeps it, and has had the page filled. Its unlock succeeds while the byte still waits for room. No test shows that.
+- *Not tried.* An unlock fails although its stores were saved, if another program has closed the file while they waited for room (`outside/unlock_after_saved_stores.py`).

@@ -18,3 +18,6 @@ When all four nodes were stopped at once under load, the last was left without a
 
 ## What is left
 A link or disk so slow that no commit succeeds in 20 s is still taken for out of reach, though now with status 1. No test shows that.
+
+A `write` that is under way as the node ends its mount gives `ECONNABORTED`, but its bytes can be saved all the same. That befell 10 of 24 writers in six stops, with and without `O_DSYNC`.
+`operations/failed_write_at_a_stop.py` shows it. It was not traced, and no cure was tried.

@@ -111,9 +111,9 @@ The *first audit of the code* is the [hostile reading of `d214d2e`](../open-bugs
 - [W28](W28-a-read-into-a-mapping-gave-ebadf.md): A read into a shared mapping gave `EBADF`.
 - [W29](W29-a-sparse-archive-missed-stores.md): `tar --sparse` archived zeroes for a file with unsaved stores.
 - [W30](W30-a-save-is-dated-before-it-was-seen.md): A save is dated before other machines could see it.
+- [W31](W31-fsck-missed-files-that-were-moved.md): `fsck` and `accept-loss` missed lost files that were moved during their walk.
 - [W32](W32-bytes-outlived-a-truncation.md): After `ftruncate`, `sendfile` still sent the bytes that had been cut off.
 - [W33](W33-close-moves-the-change-time.md): `close` moves a file's change time.
-- [W31](W31-fsck-missed-files-that-were-moved.md): `fsck` and `accept-loss` missed lost files that were moved during their walk.
 - [W34](W34-a-killed-change-left-an-old-size.md): A killed program's change left its own kernel with the old size or owner.
 - [W35](W35-the-guard-breaks-a-write-lease.md): The guard's own `open` breaks a write lease.
 
