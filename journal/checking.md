@@ -1070,6 +1070,7 @@ Verdict: sound. Each needs the option or its code. The drills and the differenti
   They then empty it, as its log advises, and make their former checks of health and of every file. `a_machine_that_is_restored_from_a_later_backup_than_the_cluster_catches_up` now ends in `waits_until_it_is_emptied`,
   and `a_drained_machine_that_missed_the_restore_catches_up` in `waits_too`. `so_does_one_whose_network_comes_up_after_it` also restarts the node that waits. Two checks of `abandoned.*` have become checks that `raft.db` is in its place,
   and `one_that_had_joined_after_the_backups_waits_and_harms_nobody` makes that check too. The tester's `moved_back_in_turn.py` has gained one step: it restarts the nodes whose logs ask for that.
-  **Verdict:** awaited.
+  **Verdict:** by reading, as strict about data, and forced by the change. Seeds, sizes and the checks of every file are the same, and no other node may stop. The tests no longer demand that a later disk catches up with no operator.
+  That is the fix's cost, and the README lists it. The script restarts only nodes that say that they wait, touches no directory, and now gives the cluster 90 s to be whole where it gave 30.
 - L34: the planted bug `old-disk-votes.patch` was made to apply to the changed lines. It still takes every answer for a voucher.
-  **Verdict:** awaited.
+  **Verdict:** the same planted bug, by reading. Its first arm matches every answer, so no higher stamp is heeded, as before.
