@@ -18,3 +18,12 @@ Any other program that takes a shared `fcntl` lock on just byte 0 or byte 128 of
 
 ## What is left
 Other mapped files still show their saved bytes again after stores have been dropped for want of room. Their programs are told by `msync`, `fsync`, `close` and unlock.
+
+## A second tester's tries
+In 256 databases, a program was stopped before a random one of its calls while the cluster filled, and then went on, was killed, or was joined by another. They used SQLite with a log and with each journal file, and LMDB.
+Twelve runs of load added killed programs, and paused or cut-off nodes. No confirmed commit was lost, whereas one run of that load on the code from before the fix lost one in SQLite and one in LMDB.
+`SIGBUS` and `ENOLCK` came only after the cluster had been full. One database with `journal_mode=MEMORY` was damaged, which SQLite allows when its programs are killed.
+
+One older bug remains, both with and without the fix. **A writer that is waiting for LMDB's mutex when the stores are dropped is never woken**, and the database is refused on all machines until that program is killed.
+By the code, the holder dies of `SIGBUS`, and the kernel cannot release a mutex whose page is not filled. It showed in two runs of two, and under load. It takes a lock file of over 16 KiB, as with `max_readers` of 1,024;
+the default one is kept with the metadata, and needs no room. No test shows it.
