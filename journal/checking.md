@@ -1074,3 +1074,4 @@ Verdict: sound. Each needs the option or its code. The drills and the differenti
   That is the fix's cost, and the README lists it. The script restarts only nodes that say that they wait, touches no directory, and now gives the cluster 90 s to be whole where it gave 30.
 - L34: the planted bug `old-disk-votes.patch` was made to apply to the changed lines. It still takes every answer for a voucher.
   **Verdict:** the same planted bug, by reading. Its first arm matches every answer, so no higher stamp is heeded, as before.
+  A second reader agrees with both verdicts, and ran the planted bug: the simulator caught it in 14 runs of 15.

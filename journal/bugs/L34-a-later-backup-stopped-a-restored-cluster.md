@@ -35,11 +35,16 @@ Two more show that an original disk, and a copy beside a part of the cluster, st
 The first tester's script was run again on 3 and 4 real nodes, with one more step: the machine that waited was given Monday's backup, or an empty directory. Nobody stopped, and every file was right.
 
 ## What is left
-Both have a test that is expected to fail. In both, the one machine must be switched off first.
+Each has a test that is expected to fail. In the first two, the one machine must be switched off first.
 - **The later disk is up while the whole cluster starts.** Nobody has a lease then, so the others wait for an operator, as before.
 - **The council was founded anew between the two backups.** The later backup is then of a later era, which no fork marks. A member that restarts while it is up sets its own metadata aside, and does not mount.
   On three simulated nodes, it then took `accept-loss --yes --gone` with that machine off, and no file was lost. By the code, with that machine up the command would go on from its backup.
   No cure was tried: eras are also how machines that were given up are shut out, and that was too much to change late.
+- **The map did not change between two backups of running nodes.** A fork shows only at a version that both maps have reached, so the later backup passes for current unless the others have seen a higher stamp.
+  Its replicas then hold committed entries that the restored groups never had. On three real nodes, the root's shard had no manager once the other two had been restarted in turn: in 8 runs of 8, and in 2 of 4 before the fix.
+  It has also seen higher stamps from the others than they now have, so a sound node that restarts can set its own metadata aside. That kept the whole cluster from starting in 2 runs of 4.
+  Emptying that machine ended neither, but `accept-loss --yes` then did, with every file right. On five nodes, nothing hung in two runs. No wrong answer was seen, but none is ruled out: a replica with the higher term could be elected.
+  It was found too late to try a cure. The test is `operations/later_backup_of_one_map.py`.
 
 ## The cost (reasoned)
 - A start from a copy or a drained disk takes one more survey, which is up to 2 s if a machine that it asks is off.
@@ -63,3 +68,10 @@ than the later disk had. They stopped and were restarted, and the later disk too
 Otherwise that node counts as down. It costs an old disk one more hello.
 
 The first fix also wrote the note `origin` before a clone of a running node had been refused, which failed a test in `bad_input.rs`. The question whether a disk is a copy now writes nothing.
+
+A third tester tried the mended fix. By reading, a higher stamp that does not count leaves its node as if down, so it lets no disk start that could not have started with that node off.
+In 14 rounds on three and five real nodes under load, a node got an old backup, mostly without `origin`, and in most rounds others were paused or killed as it started. It was found old each time, and every file was right.
+A store whose second half had been zeroed was read through in each of 13 ways of restoring ([L35](L35-a-torn-backup-was-believed.md)), and every file was right after two more machines were wiped.
+In the simulator, 200 new seeds with old disks passed, and so did 296 of 300 with `--disaster`. The other four end `degraded` for a drained machine, as the fix for B14 means them to, which the simulator's operator does not act on.
+With `--retire` as well, 96 of 100 passed. Three end in the same way, and seed 772075 is still making room to rebuild in when its time is up, which was not looked into.
+That tester found the last case under "What is left", which is older than the fix: such a backup was taken for current in 7 runs of 15 with the fix, and in 8 of 15 without it.
