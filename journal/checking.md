@@ -1061,7 +1061,7 @@ Verdict: sound. Each needs the option or its code. The drills and the differenti
   **Verdict:** by reading, as strict for a single node. The signal is the same, no assertion or limit has changed, and a pause can only last longer. A scenario that expects a paused node's silence can now rely on it.
   But it was less strict for the drills that freeze several nodes before they kill them or cut their power. Each node was now awaited before the next was signalled, so on a busy host the last could notice that the first had gone. The next entry mends that.
 - T4: those drills again signal all their victims at once, and only then wait for them (`Node::pause_together`). The reviewer of the entry above made this change.
-  **Verdict:** awaited.
+  **Verdict:** sound, by reading. The victims get the same signals in the same order as they first did, with no wait between them.
 - T4: the lab finds free loopback addresses by connecting to them, and no longer by binding them. In the same run, a new node found its port in use just after that probe.
   A child that another test's thread has forked keeps the probe's socket until its `exec`, which is the inferred cause.
   **Verdict:** as strict, by reading. It only chooses addresses before a cluster starts, and no workload, fault or assertion depends on it.
@@ -1075,3 +1075,5 @@ Verdict: sound. Each needs the option or its code. The drills and the differenti
 - L34: the planted bug `old-disk-votes.patch` was made to apply to the changed lines. It still takes every answer for a voucher.
   **Verdict:** the same planted bug, by reading. Its first arm matches every answer, so no higher stamp is heeded, as before.
   A second reader agrees with both verdicts, and ran the planted bug: the simulator caught it in 14 runs of 15.
+- B14: after a disaster, the simulator's operator cancels any drain that a backup has brought back, but only once he has waited in vain and status advises it. Without that, 7 of 400 new seeds stopped at the new verdict `degraded`, before their files were judged. No assertion has changed.
+  **Verdict:** awaited.

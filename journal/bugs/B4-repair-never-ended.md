@@ -57,3 +57,7 @@ The simulator still counts such a run as failed, unless a node is gone for good.
 
 **Tried and failed: a lagging replica on five nodes that metadata has all filled** (27013082 with `--heavy`). Its snapshot needs some hundreds of KiB, which only moving fragments can free.
 The seed still fails with the margins, and one disk then has 2.5 MiB free while three are at their limit. A mirror needs three disks, so we take this for the same lack of room, but did not trace each segment.
+
+## After a disaster
+A tester of the fix for L34 ran 100 new seeds with `--disaster --retire`. Seed 772075 ends `degraded`, with nine fragments missing and two nodes making room to rebuild in. It fails at `561b9b5` too.
+It passes if a drain that is still under way is cancelled first, though that also changes its history. It has not been traced, so it may have a cause of its own. `and_after_a_retirement_and_the_loss_of_the_council` is expected to fail.

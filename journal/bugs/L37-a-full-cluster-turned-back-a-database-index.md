@@ -26,4 +26,4 @@ Twelve runs of load added killed programs, and paused or cut-off nodes. No confi
 
 One older bug remains, both with and without the fix. **A writer that is waiting for LMDB's mutex when the stores are dropped is never woken**, and the database is refused on all machines until that program is killed.
 By the code, the holder dies of `SIGBUS`, and the kernel cannot release a mutex whose page is not filled. It showed in two runs of two, and under load. It takes a lock file of over 16 KiB, as with `max_readers` of 1,024;
-the default one is kept with the metadata, and needs no room. No test shows it.
+the default one is kept with the metadata, and needs no room. No cure was tried. `programs/lmdb_waiter_as_the_cluster_fills.py` is expected to fail.

@@ -11,14 +11,14 @@ use std::time::Duration;
 use larkfs_base::{Ino, NodeId};
 use larkfs_check::OutageKind;
 use larkfs_client::{Client, Error, Kind};
-use larkfs_map::Petition;
+use larkfs_map::{Petition, Standing};
 use larkfs_node::{Node, RefoundError, Verdict as Health, refound};
 use larkfs_operator::{Condition, Place};
 use larkfs_world::{Computer, DiskImage, Outcome};
 
 use crate::Harm;
 use crate::archive::{Archive, File};
-use crate::nemesis::{Nemesis, lose_power};
+use crate::nemesis::{Nemesis, cancel_drain, lose_power};
 use crate::run::{STAGE_LIMIT, audit, form, strike_under_load, wait_for_health, wait_for_rest};
 use crate::scenario::one_of;
 use crate::studio::{State, Studio};
@@ -189,13 +189,30 @@ fn recover(studio: &mut Studio, archive: &Archive) -> Result<BTreeSet<String>, S
         let outcome = accept_loss(studio).and_then(|names| {
             named.extend(names);
             wait_for_rest(studio, "a disaster")?;
-            wait_for_health(studio, "a disaster")
+            match wait_for_health(studio, "a disaster") {
+                Err(concerns) if concerns.contains("cancel a drain") => {
+                    cancel_restored_drains(studio);
+                    wait_for_health(studio, "a disaster")
+                }
+                outcome => outcome,
+            }
         });
         let Err(reason) = outcome else { return Ok(named) };
         tracing::info!(reason, "THE COMMAND HAS FAILED");
         failure = reason;
     }
     Err(format!("the operator could not mend the cluster: {failure}"))
+}
+
+/// A backup can bring back a drain that the operator had cancelled. Status may then ask him to cancel it again.
+fn cancel_restored_drains(studio: &mut Studio) {
+    let nodes = studio.up().into_iter().filter_map(|index| node_at(studio, index));
+    let is_draining = |node: &Node| {
+        node.view().map().members.get(&node.view().me()).is_some_and(|it| it.standing == Standing::Draining)
+    };
+    for node in Vec::from_iter(nodes.filter(is_draining).map(|node| node.view().me())) {
+        cancel_drain(studio, node);
+    }
 }
 
 fn node_at(studio: &Studio, index: usize) -> Option<Node> {

@@ -71,14 +71,7 @@ impl Nemesis {
     }
 
     pub fn end_drain(&mut self, studio: &mut Studio) {
-        let Some(node) = self.drained.take() else { return };
-        for _ in 0..UNDRAIN_TRIES {
-            let Some(ruling) = studio.petition(Petition::Drain { node, draining: false }) else { continue };
-            studio.tick_until(UNDRAIN_TIME_MAX, |_| ruling.is_ready());
-            if ruling.take() == Some(true) {
-                return;
-            }
-        }
+        self.drained.take().into_iter().for_each(|node| cancel_drain(studio, node));
     }
 
     pub fn strike(&mut self, studio: &mut Studio) {
@@ -267,6 +260,16 @@ fn await_change(studio: &mut Studio) -> Option<usize> {
     });
     studio.world.run_for(CHANGE_TIME.mul_f64(studio.random.f64()));
     caller
+}
+
+pub(crate) fn cancel_drain(studio: &mut Studio, node: NodeId) {
+    for _ in 0..UNDRAIN_TRIES {
+        let Some(ruling) = studio.petition(Petition::Drain { node, draining: false }) else { continue };
+        studio.tick_until(UNDRAIN_TIME_MAX, |_| ruling.is_ready());
+        if ruling.take() == Some(true) {
+            return;
+        }
+    }
 }
 
 pub(crate) fn lose_power(studio: &mut Studio, index: usize, pause: Duration) {

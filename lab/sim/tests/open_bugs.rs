@@ -35,6 +35,14 @@ fn a_repair_ends_while_shards_have_no_room() {
     hold_every_promise(NEVER_HEALTHY, seeds.map(heavy));
 }
 
+/// Two nodes go on making room to rebuild in. Its cause has not been traced.
+#[larkfs_bugs::race(B4, "never became healthy")]
+#[test]
+fn and_after_a_retirement_and_the_loss_of_the_council() {
+    let scenario = Scenario::draw(772075).with_retirement().with_disaster();
+    hold_every_promise(&["followed a disaster, the cluster never became healthy"], [scenario]);
+}
+
 #[larkfs_bugs::race(B5, "stalled another node")]
 #[test]
 fn no_call_waits_over_five_seconds_for_room() {
