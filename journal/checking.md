@@ -1078,3 +1078,5 @@ Verdict: sound. Each needs the option or its code. The drills and the differenti
 - B14: after a disaster, the simulator's operator cancels any drain that a backup has brought back, but only once he has waited in vain and status advises it. Without that, 7 of 400 new seeds stopped at the new verdict `degraded`, before their files were judged. No assertion has changed.
   **Verdict:** by reading, as strict about data, since files are judged as before and `ok` is still demanded, but less strict about recovery in the runs where status gives that advice.
   The operator cancels every drain even if status lists other concerns too, and never checks that a backup brought it back, so a repair that is stuck only while a node drains, or a drain that wrongly returns, could now pass; he should cancel only if that advice is the sole concern, and only a drain that he once ordered.
+- B14: as that verdict asks, he now cancels only the drain that he had ordered himself, and only if that advice is the sole concern of status, apart from its note of an accepted loss.
+  **Verdict:** awaited.

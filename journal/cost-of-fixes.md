@@ -53,6 +53,26 @@ This was not timed. A start from a backup or a drained disk takes one more round
 ## A database on a full cluster (L37)
 This costs availability, and no time. Once stores to the shared memory of LMDB or of SQLite in WAL mode have been dropped, the programs that have it open get `SIGBUS`, and others `ENOLCK` until those have gone.
 
+## All the fixes together
+`scripts/compare measure larkfs --rounds 1` ran three times each at `d214d2e` and `a1ce3a1`, in turn, with full release builds. The host was a virtual machine of 32 cores that ran nothing else,
+but its cores waited 45 to 334 s in all during each run of about 330 s. So the ranges are wide, and those of the peak most of all.
+
+| | Before | After |
+|---|---|---|
+| The peak: save p99 | 175 to 317 ms | 199 to 595 ms |
+| The peak: pack p99 | 3.7 to 5.5 s | 3.9 to 7.2 s |
+| A 50 MB save in calls of 1 MiB | 74 to 114 ms | 71 to 84 ms |
+| A 50 MB save in calls of 4 KiB | 407 to 582 ms | 749 to 1,013 ms |
+| Reads of 8 KiB, cold | 86 to 148 MB/s | 112 to 143 MB/s |
+| A mapping, cold | 121 to 575 MB/s | 480 to 595 MB/s |
+| A texture cache, cold | 27 to 46 s | 27 to 32 s |
+| Saving a scene of 300 layers | 3.5 to 5.3 s | 4.1 to 5.9 s |
+| Loading it, cold | 0.18 to 0.29 s | 0.30 to 0.37 s |
+| `cp -a` of 1,700 small files | 25 to 31 s | 31 to 39 s |
+| `rm -rf` of them | 17 to 19 s | 20 to 21 s |
+
+Saves in small calls take nearly twice as long, and work on small files a tenth to a half longer. The peak was slower in each of the three pairs, although its ranges overlap.
+
 ## Not timed
 The fixes for W26 and W28 have no known cost.
 - Each lookup notes what it found for its thread, and a `rename` or `rmdir` whose directory has just been moved or removed takes up to two more round trips ([W27](bugs/W27-a-moved-directory-was-shown-empty.md)).

@@ -54,6 +54,11 @@ and only five ran `fsck` after every spell. Two of those had the default period 
 | D18, D22, D23, D44, D48, D50, D52, D57, D58, D60, D63, D66 to D69 | Held, lightly | All of `spot.py`; `replay`; the schedules `net`, `keys` and `clocks`; the rot of `churn.py` |
 | D24, D61 | Not checked | `--cached-reads` is gone, and `packaging/test` was not run |
 
+### Again at a1ce3a1, after the last fix
+The same checker's short round was run with seeds from 74000: `gale mix` and `brim`, `hail away`, `squall away`, `storm crash`, `churn.py`, `tangle.py`, 14 cases of `aimed.py`, and parts of `spot.py`.
+Its five recorded runs made 627,000 calls under 25 faults, and no data was lost or wrong. The control `storm rollback` was violated, as it must be, and H22's case passed.
+Two known bugs showed: 19 refusals of B9, and one stall of 5.3 s on nearly full disks (B5). At that code, `make test-package` (D61) and `make test-stalls` (D51) passed.
+
 ## The seventh check: 90cc7d9
 It ran `storm`, `gale` and `tangle.py` as they were at d214d2e, and `squall`, `hail`, `rates`, `spot.py` and `aimed.py` from `lab/outside`. The program was a release build, on Linux 7.3.
 20 recorded runs on 5 to 7 nodes made 2.0 million calls under 110 faults, and `aimed.py` made more. At most three ran at once, on six cores of a host with a load of 90 to 300. Seeds were 61002 to 61039.

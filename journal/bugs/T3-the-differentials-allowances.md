@@ -56,6 +56,7 @@ At 90cc7d9, one run made 10,152,608 calls under 2,446 pauses, and every answer m
 
     larkfs-lab differential --seed 80000 --runs 400 --calls 25000 --jobs 32
 
+That long run was not repeated after the later fixes. At a1ce3a1, 492,312 calls under 92 pauses all matched.
 All five planted bugs that this test must catch were still caught at ba0770a.
 
 ## Review

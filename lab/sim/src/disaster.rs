@@ -11,7 +11,7 @@ use std::time::Duration;
 use larkfs_base::{Ino, NodeId};
 use larkfs_check::OutageKind;
 use larkfs_client::{Client, Error, Kind};
-use larkfs_map::{Petition, Standing};
+use larkfs_map::Petition;
 use larkfs_node::{Node, RefoundError, Verdict as Health, refound};
 use larkfs_operator::{Condition, Place};
 use larkfs_world::{Computer, DiskImage, Outcome};
@@ -19,7 +19,7 @@ use larkfs_world::{Computer, DiskImage, Outcome};
 use crate::Harm;
 use crate::archive::{Archive, File};
 use crate::nemesis::{Nemesis, cancel_drain, lose_power};
-use crate::run::{STAGE_LIMIT, audit, form, strike_under_load, wait_for_health, wait_for_rest};
+use crate::run::{STAGE_LIMIT, audit, form, status, strike_under_load, wait_for_health, wait_for_rest};
 use crate::scenario::one_of;
 use crate::studio::{State, Studio};
 
@@ -60,6 +60,7 @@ pub(crate) fn stages(studio: &mut Studio, archive: &Rc<Archive>, disaster: Disas
     strike_under_load(studio, &mut nemesis);
     wait_for_rest(studio, "healing")?;
     audit(studio, true)?;
+    let drained = nemesis.drained;
     nemesis.finish_retirement(studio)?;
     nemesis.end_drain(studio);
     if studio.random.bool() {
@@ -76,7 +77,7 @@ pub(crate) fn stages(studio: &mut Studio, archive: &Rc<Archive>, disaster: Disas
     for _ in 0..if disaster == Disaster::AllRestoredTwice { 2 } else { 1 } {
         archive.is_open.set(true);
         strike(studio, archive, disaster, &backups);
-        let named = recover(studio, archive)?;
+        let named = recover(studio, archive, drained)?;
         // Remnants give way to whatever fills a disk.
         let may_lose =
             disaster == Disaster::MostSeatsEmptied || studio.scenario.harms.contains(&Harm::FullDisk);
@@ -159,7 +160,11 @@ fn strike(studio: &mut Studio, archive: &Archive, disaster: Disaster, backups: &
 }
 
 /// Returns the names that the command has reported as unreadable.
-fn recover(studio: &mut Studio, archive: &Archive) -> Result<BTreeSet<String>, String> {
+fn recover(
+    studio: &mut Studio,
+    archive: &Archive,
+    drained: Option<NodeId>,
+) -> Result<BTreeSet<String>, String> {
     let mut nemesis = Nemesis::default();
     let (end, mut named) = (studio.world.now() + CALM * studio.random.u32(2..8), BTreeSet::new());
     let harms = std::mem::replace(&mut studio.scenario.harms, AFTERSHOCKS.into());
@@ -189,12 +194,12 @@ fn recover(studio: &mut Studio, archive: &Archive) -> Result<BTreeSet<String>, S
         let outcome = accept_loss(studio).and_then(|names| {
             named.extend(names);
             wait_for_rest(studio, "a disaster")?;
-            match wait_for_health(studio, "a disaster") {
-                Err(concerns) if concerns.contains("cancel a drain") => {
-                    cancel_restored_drains(studio);
+            match (wait_for_health(studio, "a disaster"), drained) {
+                (Err(_), Some(node)) if advises_only_to_cancel_a_drain(studio) => {
+                    cancel_drain(studio, node);
                     wait_for_health(studio, "a disaster")
                 }
-                outcome => outcome,
+                (outcome, _) => outcome,
             }
         });
         let Err(reason) = outcome else { return Ok(named) };
@@ -205,14 +210,11 @@ fn recover(studio: &mut Studio, archive: &Archive) -> Result<BTreeSet<String>, S
 }
 
 /// A backup can bring back a drain that the operator had cancelled. Status may then ask him to cancel it again.
-fn cancel_restored_drains(studio: &mut Studio) {
-    let nodes = studio.up().into_iter().filter_map(|index| node_at(studio, index));
-    let is_draining = |node: &Node| {
-        node.view().map().members.get(&node.view().me()).is_some_and(|it| it.standing == Standing::Draining)
-    };
-    for node in Vec::from_iter(nodes.filter(is_draining).map(|node| node.view().me())) {
-        cancel_drain(studio, node);
-    }
+fn advises_only_to_cancel_a_drain(studio: &mut Studio) -> bool {
+    let mut concerns = status(studio).map(|it| it.concerns).unwrap_or_default();
+    // Status says that beside `ok` too.
+    concerns.retain(|it| !it.starts_with("files whose loss was accepted are still there"));
+    matches!(&concerns[..], [only] if only.contains("cancel a drain"))
 }
 
 fn node_at(studio: &Studio, index: usize) -> Option<Node> {

@@ -278,7 +278,7 @@ fn is_conclusive(page: &Checked) -> bool {
     page.findings.iter().all(|finding| finding.condition != Condition::Unavailable)
 }
 
-fn status(studio: &mut Studio) -> Option<Status> {
+pub(crate) fn status(studio: &mut Studio) -> Option<Status> {
     let answer = studio.ask_status()?;
     studio.tick_until(STAGE_LIMIT, |_| answer.is_ready());
     answer.take()
