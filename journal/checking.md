@@ -1079,4 +1079,5 @@ Verdict: sound. Each needs the option or its code. The drills and the differenti
   **Verdict:** by reading, as strict about data, since files are judged as before and `ok` is still demanded, but less strict about recovery in the runs where status gives that advice.
   The operator cancels every drain even if status lists other concerns too, and never checks that a backup brought it back, so a repair that is stuck only while a node drains, or a drain that wrongly returns, could now pass; he should cancel only if that advice is the sole concern, and only a drain that he once ordered.
 - B14: as that verdict asks, he now cancels only the drain that he had ordered himself, and only if that advice is the sole concern of status, apart from its note of an accepted loss.
-  **Verdict:** awaited.
+  **Verdict:** by reading, it does both things that were asked, and files are judged and `ok` is demanded as before, so a stuck repair that status reports or a drain of another node fails again; but it is not quite as strict as before the fix for B14.
+  In the runs where he cancels, he still does not check that a backup held the drain, so his own drain could wrongly return and pass (as it could before that fix), and the files are then judged and the power is cut with that node serving, where it used to stay drained.
