@@ -80,6 +80,8 @@ pub(crate) struct File {
     /// The count of `commits` after the last that did not wait for other nodes' pages, and how far those have gone since.
     pub drops_owed: Cell<u64>,
     pub drops_done: Cell<u64>,
+    /// Whether a task counts the file as open until they have.
+    pub is_kept_for_drops: Cell<bool>,
     /// How many write-backs have changed no byte, and for how many of those the file has been given new times since.
     pub stamps_owed: Cell<u64>,
     pub stamps_done: Cell<u64>,
@@ -134,6 +136,10 @@ impl File {
     /// The whole gate, for a commit.
     pub async fn take_turn(&self) -> Permit {
         self.gate.take(LOOKS_AT_ONCE_MAX).await
+    }
+
+    pub fn owes_drops(&self) -> bool {
+        self.drops_owed.get() > self.drops_done.get()
     }
 
     pub fn owes_stamp(&self) -> bool {
@@ -267,6 +273,7 @@ impl OpenFiles {
             slow_saves: Cell::new(0),
             drops_owed: Cell::new(0),
             drops_done: Cell::new(0),
+            is_kept_for_drops: Cell::new(false),
             stamps_owed: Cell::new(0),
             stamps_done: Cell::new(0),
             stamp_owed_since: Cell::new(None),

@@ -16,6 +16,7 @@ mod lost_writes;
 mod model;
 mod other_writers;
 mod overtaken;
+mod owed_drops;
 mod peak;
 mod random;
 mod renames;
