@@ -117,6 +117,7 @@ The *first audit of the code* is the [hostile reading of `d214d2e`](../open-bugs
 - [W33](W33-close-moves-the-change-time.md): `close` moves a file's change time.
 - [W34](W34-a-killed-change-left-an-old-size.md): A killed program's change left its own kernel with the old size or owner.
 - [W35](W35-the-guard-breaks-a-write-lease.md): The guard's own `open` breaks a write lease.
+- [W38](W38-sound-files-were-listed-for-deleting.md): `accept-loss` advised deleting files that were sound.
 
 ## Other promises
 - [B1](B1-status-better-than-the-truth.md): Status said better than the truth.
@@ -133,6 +134,7 @@ The *first audit of the code* is the [hostile reading of `d214d2e`](../open-bugs
 - [B12](B12-memory-beyond-the-allowance.md): A node takes more memory than its cache and 300 MiB.
 - [B13](B13-df-offered-the-disks-of-drained-machines.md): `df` offered the disks of drained machines.
 - [B14](B14-ok-with-one-of-five-drained.md): Status said `ok` with one of five machines drained.
+- [B15](B15-a-large-loss-could-not-be-named.md): After a large loss in a large cluster, `fsck` and `accept-loss` would name no file.
 
 ## Checks
 - [T1](T1-the-simulators-excuses.md): The checks excused more than the promises do.

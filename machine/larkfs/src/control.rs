@@ -22,7 +22,7 @@ use serde::{Deserialize, Serialize};
 use crate::mount_table::{self, Entry};
 
 const SOCKET_NAME: &str = "control";
-const REQUEST_BYTES_MAX: u64 = 64 << 10;
+pub const REQUEST_BYTES_MAX: u64 = 64 << 10;
 /// For a command that is slow to say what it wants, or to take its answer.
 const COMMAND_LIMIT: Duration = Duration::from_secs(1);
 const STATUS_LIMIT: Duration = Duration::from_secs(8);

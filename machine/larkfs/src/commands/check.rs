@@ -19,6 +19,8 @@ const PAGES_AT_ONCE_MAX: usize = 8;
 const REDUCED_NAMED_MAX: u64 = 100;
 /// The tree is walked again for unreadable files that were moved out of a walk's way, but not for ever.
 const WALKS_MAX: usize = 3;
+/// A node refuses a long request, and a large cluster has thousands of shards.
+const BOOKMARKS_AT_ONCE_MAX: usize = 256;
 
 #[derive(Default, Serialize)]
 pub struct Report {
@@ -63,7 +65,7 @@ pub fn run(via: &Via) -> Result<Exit> {
 
 /// Names or counts every file that the shards know to be unreadable, whatever is moved meanwhile.
 pub fn check_all(via: &Via) -> Result<Report> {
-    walk_until_all_are_met(|| walk(via, Request::Check), || on_record(via))
+    walk_until_all_are_met(|| walk(via, Request::Check), || on_record(|request| via.ask(request)))
 }
 
 fn walk_until_all_are_met(
@@ -87,12 +89,14 @@ fn walk_until_all_are_met(
     Ok(report)
 }
 
-fn on_record(via: &Via) -> Result<Unreadable> {
-    let mut all: Unreadable = via.ask(Request::Unreadable(None))?;
+fn on_record(ask: impl Fn(Request) -> Result<Unreadable>) -> Result<Unreadable> {
+    let mut all = ask(Request::Unreadable(None))?;
     while !all.next.is_empty() {
-        let step: Unreadable = via.ask(Request::Unreadable(Some(all.next)))?;
+        let bookmarks = all.next.split_off(all.next.len().saturating_sub(BOOKMARKS_AT_ONCE_MAX));
+        let step = ask(Request::Unreadable(Some(bookmarks)))?;
         all.files.extend(step.files);
-        (all.shards_silent, all.next) = (all.shards_silent + step.shards_silent, step.next);
+        all.shards_silent += step.shards_silent;
+        all.next.extend(step.next);
     }
     Ok(all)
 }
@@ -188,7 +192,10 @@ fn describe(report: &Report) -> String {
 
 #[cfg(test)]
 mod tests {
+    use larkfs_base::{LeaseId, NodeId, SegmentId, ShardId};
+
     use super::*;
+    use crate::control::REQUEST_BYTES_MAX;
 
     /// The shards have files 1 and 2 on record as lost, and each walk meets the given ones.
     fn checked(walks: &[&[u64]]) -> String {
@@ -217,5 +224,28 @@ mod tests {
     fn lost_files_that_every_walk_misses_are_counted() {
         let text = checked(&[&[], &[], &[]]);
         assert!(text.contains("could not be named: 2") && text.contains("2 cannot be read"), "{text}");
+    }
+
+    #[test]
+    fn the_records_of_a_large_loss_are_all_read_in_requests_that_a_node_takes() {
+        const SHARDS: u16 = 2400;
+        const PAGES: u64 = 3;
+        // Each page has one file. The bookmarks are as long as any can be.
+        let writer = LeaseId { node: NodeId(u32::MAX), epoch: u64::MAX };
+        let bookmark = |shard, page| (shard, SegmentId { writer, counter: u64::MAX - page });
+        let ask = |request: Request| {
+            let bytes = serde_json::to_vec(&request)?.len() as u64;
+            anyhow::ensure!(bytes < REQUEST_BYTES_MAX, "a request of {bytes} bytes is refused");
+            let Request::Unreadable(from) = request else { unreachable!() };
+            let first_pages = || (0..SHARDS).map(|shard| bookmark(ShardId(shard), 0)).collect();
+            let mut step = Unreadable::default();
+            for (shard, from) in from.unwrap_or_else(first_pages) {
+                let page = u64::MAX - from.counter;
+                step.files.insert(Ino(u64::from(shard.0) * PAGES + page));
+                step.next.extend((page + 1 < PAGES).then(|| bookmark(shard, page + 1)));
+            }
+            Ok(step)
+        };
+        assert_eq!(on_record(ask).unwrap().files.len() as u64, u64::from(SHARDS) * PAGES);
     }
 }

@@ -39,7 +39,8 @@ struct Report {
     files: Vec<Finding>,
     /// How many more cannot be read, and were not found by any name.
     files_unnamed: u64,
-    /// Set unless the command has seen the end of all copying back. No file is then listed as `lost` by a run with `--yes`.
+    /// Set if any file is listed as `unavailable`, or the command has not seen the end of all copying back.
+    /// In the second case, a run with `--yes` lists no file as `lost`.
     files_may_come_back: bool,
     /// The files whose names have been mended since the nodes started.
     mended: Mendings,
@@ -145,9 +146,14 @@ fn unnamed(naming: &Result<Naming>) -> u64 {
 }
 
 fn may_come_back(naming: &Result<Naming>) -> bool {
-    naming
-        .as_ref()
-        .is_ok_and(|it| !it.is_final && it.files.iter().any(|it| it.condition != Condition::Dangling))
+    naming.as_ref().is_ok_and(|naming| {
+        naming.files.iter().any(|file| match file.condition {
+            Condition::Dangling => false,
+            Condition::Lost => !naming.is_final,
+            // A machine that did not answer during the walk leaves no record, so the acceptance can be final all the same.
+            _ => true,
+        })
+    })
 }
 
 fn nodes_to_write_off(via: &Via, gone: &[String]) -> Result<Vec<NodeSummary>> {
@@ -298,10 +304,12 @@ fn describe(report: &Report) -> String {
         }
         (true, false) if report.files.is_empty() => "no file needs those disks",
         (true, false) if report.files_may_come_back => {
-            "the loss so far is accepted, but not all has been copied back. Start the nodes that are down, or name them \
-             with --gone, make room if the disks are full, and run this again"
+            "the loss so far is accepted, but not all has been copied back, or a node did not answer. Start the nodes that \
+             are down, or name them with --gone, make room if the disks are full, and run this again"
         }
-        (true, false) => "the loss is accepted. Delete those files, or restore them from a backup",
+        (true, false) => {
+            "the loss is accepted. Delete those files that are listed as lost, or restore them from a backup"
+        }
         (true, true) => {
             "the loss so far is accepted, but some files still wait. Start the nodes that are down, or name them with --gone"
         }
@@ -353,5 +361,32 @@ mod tests {
         }
         let text = printed(over, Verdict::Ok);
         assert!(text.starts_with("lost") && text.contains("Delete those"), "{text}");
+    }
+
+    #[test]
+    fn no_deleting_is_advised_of_a_list_with_a_file_whose_machines_only_did_not_answer() {
+        let printed = |conditions: &[Condition]| {
+            let file = |&condition| Finding { path: "/scene".into(), ino: larkfs_base::Ino(2), condition };
+            let files = conditions.iter().map(file).collect();
+            let naming = Ok(Naming { files, unnamed: 0, is_final: true }.after_acceptance(true));
+            describe(&Report {
+                accepted: true,
+                council: None,
+                nodes: Vec::new(),
+                files_may_come_back: may_come_back(&naming),
+                files_unnamed: 0,
+                files: naming.map(|it| it.files).unwrap_or_default(),
+                mended: Mendings::default(),
+                error: None,
+                health: Verdict::Degraded,
+                concerns: Vec::new(),
+            })
+        };
+        for conditions in [&[Condition::Unavailable][..], &[Condition::Lost, Condition::Unavailable]] {
+            let text = printed(conditions);
+            assert!(text.contains("delete none") && !text.contains("Delete"), "{text}");
+        }
+        let text = printed(&[Condition::Lost, Condition::Dangling]);
+        assert!(text.contains("Delete those files that are listed as lost"), "{text}");
     }
 }
