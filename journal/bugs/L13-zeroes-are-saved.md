@@ -116,3 +116,20 @@ With 10,000 descriptors in one process the figures were a little lower, and with
 - *A read through io_uring whose entry now shows the same bytes going to ordinary memory* (`kernel/ring_read_whose_entry_misleads.py into_ordinary_memory`). Tried, and failed. The kernel's copy of the entry cannot be read,
   so all of a process's mappings were made to count for every read whose entry is not certain. That cured the case. But 400 reads into ordinary memory took 8.2 s against 0.8 s beside a thread that stored and saved,
   and on busy cores one of 400 gave `EAGAIN`. Before Linux 6.13, every such read in parts that follows a write-back would (reasoned).
+
+## Writes by another process
+**Found by** a tester of the clients. This is still open.
+
+**How it showed.** With no fault, and on one machine, a program filled its child's shared mapping by `process_vm_writev`, as MPI can. That call, `msync` and `fsync` all succeeded, and zeroes were saved.
+Beside a program that mapped the file again and again, up to 7.5 MiB of 8 MiB were lost, in four tries of four. With nobody else using the file, 216 to 376 KiB of 160 MiB were, in three tries of four.
+Nothing was lost with 8 MiB alone, with plain stores, or on a local disk.
+
+**Cause** (read in the code, not traced). The call pins up to 1,024 pages, and only then copies. A drop in between removes them from the file. It comes from any `mmap`, or from the node itself once its machine has over 64 MiB of writable mapped pages.
+The same should befall any driver that pins its buffer, such as those of tapes and cameras. None was run.
+
+**Test.** `kernel/mapping_filled_by_another_process.py` is expected to fail. It is marked as a race. The form with 160 MiB is its `large`, which is not among the cases.
+
+**No cure was built.** These were weighed by reading.
+- *Finding the call, and copying its bytes as for a direct read.* The caller need not have the file open or mapped, and pinning a page that is present sends no request. So every write-back would have to search all the machine's threads.
+  A smaller search at every write-back has already failed for being too slow (see "What is left").
+- *Sparing pinned pages when the node makes room.* Nothing shows a pin. Keeping more than 64 MiB would only move the limit, and would not help against an `mmap`.

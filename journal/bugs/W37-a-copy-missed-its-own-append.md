@@ -1,0 +1,20 @@
+# W37: `sendfile` and `copy_file_range` can end before a line that their program has just appended
+
+**Found by** a tester of the clients.
+
+This is still open. Nothing that is saved is harmed.
+
+**How it showed.** With no fault, programs on two machines appended to one log with `O_APPEND`. After each line, a program copied the log's tail until the call gave 0. The copy was a true prefix, but ended before or within that line,
+in 14 of 1,999 copies by `sendfile` and 3 of 1,954 by `copy_file_range`. That never happened with `read`, or with all programs on one machine.
+
+**Cause** (read in the code, not traced). Both calls stop at the size that the kernel has, and never ask. After a buffered append, that size is this machine's guess. The first fill or copy commits the append, which lands behind the other machine's.
+The kernel is then told the new size in the background, so the next call can still find the old one. A fill also leaves out appends that have no place yet once a drop is waiting for it, and such a short fill lowers the kernel's size.
+
+**Test.** `kernel/copy_misses_its_own_append.py` is expected to fail. It is marked as a race.
+
+## What is left
+- *`copy_file_range`: tried, and not kept.* The node was made to wait for the source's notices and drops before it answers a copy. None of 6,099 copies then lacked its line.
+  But that proves little: without the change, 9 of 707 did on a busy host, and none of 1,820 just after that trial. And the kernel holds the target's lock during this wait, while a notice of growth takes the source's lock and may wait for callers that resize it.
+  It was not shown that a copy within one file, or two crossed copies, cannot stall on that.
+- *`sendfile`: not tried.* A fill cannot simply wait for the whole notice, since that may drop pages, and so wait for the fill. And a page that is cached needs no fill at all.
+- *Saving each append before its `write` returns: not tried.* The size could then be right from the start, but every line of a log would take a commit.
