@@ -44,6 +44,7 @@ The *first audit of the code* is the [hostile reading of `d214d2e`](../open-bugs
 - [L35](L35-a-torn-backup-was-believed.md): A restored file of fragments was believed although it was torn.
 - [L36](L36-a-clean-stop-gave-up-early.md): A clean stop gave up on writes that were being saved, and exited with 0.
 - [L37](L37-a-full-cluster-turned-back-a-database-index.md): SQLite in WAL mode lost a confirmed commit as the cluster filled up.
+- [L38](L38-a-deposed-manager-cost-sound-names.md): A deposed manager made `accept-loss` remove the names of sound files.
 - [L39](L39-an-unlock-outran-other-mappings.md): The next holder of a lock read an old page of its mapping, and an update was lost.
 - [L41](L41-an-exit-that-is-looked-at-does-not-wait.md): A program that is being looked at through `/proc` can exit before its stores are saved.
 

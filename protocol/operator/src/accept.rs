@@ -80,6 +80,8 @@ impl Operator {
 }
 
 async fn accept(manager: Rc<Manager>, ask: AcceptLosses) -> Result<Acceptance, Redirect> {
+    // A manager that has been deposed could find no record, and so say that nothing is left to wait for.
+    manager.barrier().await?;
     let is_pending =
         manager.applied(|state| state.loss_summary()).await.verified_through < ask.last_suspicion;
     let (mut from, mut segments, mut segments_unsalvaged) = (SegmentId::default(), 0, 0);

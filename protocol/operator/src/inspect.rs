@@ -1,4 +1,7 @@
 //! Reading a shard from outside the token protocol. What comes back may be a moment old.
+//!
+//! A manager can be deposed without hearing of it, and only the holders of tokens are told. It would call every newer
+//! file missing. So each answer to an operator follows a barrier, which such a manager cannot pass.
 
 use std::rc::Rc;
 use std::time::Duration;
@@ -68,6 +71,7 @@ impl Operator {
         self.managers.serve(
             |ask: &InspectNames| (ask.dir.shard(), ask.complaint),
             async |manager: Rc<Manager>, ask| {
+                manager.barrier().await?;
                 Ok(manager
                     .applied(|state| state.entries(ask.dir, ask.after.as_ref(), ENTRIES_PER_STEP_MAX))
                     .await)
@@ -79,6 +83,7 @@ impl Operator {
             move |manager, InspectInode { ino, from, .. }| async move {
                 // A name may point to an inode whose shard has yet to hear the decision.
                 manager.await_intents(&[Token::Inode(ino)]).await;
+                manager.barrier().await?;
                 let view = manager.applied(|state| state.view(ino, from, EXTENTS_PER_VIEW_MAX)).await;
                 let extents = view.as_ref().map_or(&[][..], |view| &view.extents);
                 let has_lost_bytes = manager.applied(|state| state.has_lost_bytes(extents)).await;
@@ -112,7 +117,7 @@ impl Operator {
     where
         R: Request<Reply = Result<Result<T, Refusal>, Redirect>>,
     {
-        // A manager that has lost its majority still answers, though no user could read or change a thing.
+        // No manager can answer without its majority, so that is not waited for.
         let has_quorum = |map: &ClusterMap| map.shard(shard).is_some_and(|shard| map.has_quorum(shard));
         if !has_quorum(&self.view.map()) {
             return Err(OperatorError::NoManager);

@@ -80,7 +80,11 @@ impl Operator {
     pub(crate) fn serve_losses(&self) {
         self.managers.serve(
             |ask: &ListLosses| (ask.shard, ask.complaint),
-            async |manager: Rc<Manager>, ask| Ok(Ok(manager.applied(|state| page(state, ask.from)).await)),
+            async |manager: Rc<Manager>, ask| {
+                // A manager that has been deposed lacks the newer records.
+                manager.barrier().await?;
+                Ok(Ok(manager.applied(|state| page(state, ask.from)).await))
+            },
         );
     }
 }

@@ -5,6 +5,7 @@ mod capacity;
 mod churn;
 mod cleaning;
 mod cold_starts;
+mod deposed;
 mod failover;
 mod joining;
 mod later_backups;
