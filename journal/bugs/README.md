@@ -119,6 +119,7 @@ The *first audit of the code* is the [hostile reading of `d214d2e`](../open-bugs
 - [W33](W33-close-moves-the-change-time.md): `close` moves a file's change time.
 - [W34](W34-a-killed-change-left-an-old-size.md): A killed program's change left its own kernel with the old size or owner.
 - [W35](W35-the-guard-breaks-a-write-lease.md): The guard's own `open` breaks a write lease.
+- [W36](W36-a-cut-off-read-showed-two-versions.md): A long read on a machine that was cut off showed two versions.
 - [W37](W37-a-copy-missed-its-own-append.md): `sendfile` and `copy_file_range` can end before a line that their program has just appended.
 - [W38](W38-sound-files-were-listed-for-deleting.md): `accept-loss` advised deleting files that were sound.
 

@@ -13,15 +13,15 @@ use std::ops::Range;
 use std::rc::Rc;
 
 use futures::future::join_all;
-use larkfs_base::{Bytes, Ino, MIB, Rope};
+use larkfs_base::{Bytes, Ino, MIB, Rope, Span};
 use larkfs_cache::Location;
 use larkfs_host::{Budget, Lane, Permit, Work};
 
-use super::{Plan, Reader};
+use super::{Destination, Plan, Reader};
 use crate::allowance::Allowance;
 use crate::files::OpenFile;
 use crate::files::buffer::Paint;
-use crate::{Handle, Result};
+use crate::{Error, Handle, Result};
 
 /// Of the memory that plans keep alive, which includes unsaved writes. One write buffer fits.
 const ALL_PLANS_BYTES_MAX: usize = 144 * MIB;
@@ -30,12 +30,14 @@ const EXTENTS_PER_PLAN_MAX: usize = 8192;
 const ALL_FETCHED_BYTES_MAX: usize = 128 * MIB;
 /// Of one read.
 const FETCHED_BYTES_MAX: u64 = 64 * MIB as u64;
-/// A writer that never pauses could overtake every try.
+/// A writer that never pauses could overtake every try. One that fails for another reason is not counted.
 const FETCH_TRIES_MAX: usize = 8;
 const CHUNK_BYTES: usize = MIB;
 
 /// What a read has fetched, by offset, with the plan that each part was fetched by.
 type Chunks = BTreeMap<u64, (Plan, Bytes)>;
+/// Stored bytes that could not be fetched, with their offset in the file.
+type Miss = (u64, Span);
 
 pub(super) struct Plans {
     kept: BTreeMap<Handle, Plan>,
@@ -113,12 +115,23 @@ impl Reader {
         let (file, mut chunks, mut tries) = (opened.file(), Chunks::new(), 0);
         // It is kept while the read plans again, since the chunks are, and that may wait for a manager.
         let mut room = None;
+        let mut misses = Vec::new();
         loop {
             let end = self.end_of_plan(file.ino, range.clone()).await?;
             let plan = {
                 let _no_commit = file.hold_commits().await;
                 self.plan(file, range.start..end).await?
             };
+            if let Some((at, span)) = misses.drain(..).find(|&miss| has_not_moved(&plan, miss)) {
+                // No writer has overtaken that try: the bytes are out of reach. A plain read waits until they are back.
+                match self.read_as(Destination::Caller, opened, at, span.len as usize).await {
+                    Ok(_) => tries -= 1,
+                    // What lies before them can still be read.
+                    Err(Error::DataLost) => tries = FETCH_TRIES_MAX,
+                    Err(error) => return Err(error),
+                }
+                continue;
+            }
             // A caller whose length is unknown names a vast range, and may want little of it.
             let may_fetch = range.end - range.start <= FETCHED_BYTES_MAX && tries < FETCH_TRIES_MAX;
             let len = (plan.range.end - plan.range.start) as usize;
@@ -127,7 +140,7 @@ impl Reader {
             if room.is_none() {
                 return Ok((plan, None));
             }
-            chunks = self.fetch_chunks(&plan, chunks).await;
+            (chunks, misses) = self.fetch_chunks(&plan, chunks).await;
             if chunks.len() == len.div_ceil(CHUNK_BYTES) {
                 let mut fetched = Plan::new(plan.range, plan.file_size);
                 for (at, (_, bytes)) in chunks {
@@ -142,22 +155,32 @@ impl Reader {
     }
 
     /// Leaves out those that cannot be had. A try that fetched everything again would be overtaken as the last one was.
-    async fn fetch_chunks(&self, plan: &Plan, mut earlier: Chunks) -> Chunks {
+    async fn fetch_chunks(&self, plan: &Plan, mut earlier: Chunks) -> (Chunks, Vec<Miss>) {
         let host = self.session.host();
         let fetches = plan.range.clone().step_by(CHUNK_BYTES).map(|at| {
             let part = move || plan.part(at..plan.range.end.min(at + CHUNK_BYTES as u64));
             let kept = earlier.remove(&at).filter(|(old, _)| part().is_some_and(|it| it.is_same(old)));
             async move {
                 if let Some(chunk) = kept {
-                    return Some((at, chunk));
+                    return Some(Ok((at, chunk)));
                 }
-                let bytes = part()?.fetch(host, &self.cache, Location::Trusted).await.ok()?;
+                let bytes = match part()?.fetch(host, &self.cache, Location::Trusted).await {
+                    Ok(bytes) => bytes,
+                    Err(miss) => return Some(Err(miss)),
+                };
                 // A copy, since a small piece may keep a whole block of the cache alive.
                 let bytes = host.blocking(Lane::Compute, move || Bytes::from(bytes.pieces().concat())).await;
-                Some((at, (part()?, bytes)))
+                Some(Ok((at, (part()?, bytes))))
             }
         });
-        join_all(fetches).await.into_iter().flatten().collect()
+        let (mut chunks, mut misses) = (Chunks::new(), Vec::new());
+        for fetched in join_all(fetches).await.into_iter().flatten() {
+            match fetched {
+                Ok((at, chunk)) => _ = chunks.insert(at, chunk),
+                Err(miss) => misses.push(miss),
+            }
+        }
+        (chunks, misses)
     }
 
     /// How much of the range can be planned with a bounded amount of work.
@@ -174,4 +197,10 @@ impl Reader {
         }
         Ok(at)
     }
+}
+
+/// Whether a later plan still needs the segment that an earlier one has missed, at the same place.
+fn has_not_moved(plan: &Plan, (at, missed): Miss) -> bool {
+    let part = plan.part(at..plan.range.end.min(at + u64::from(missed.len)));
+    part.is_some_and(|part| part.spans().iter().any(|span| span.segment == missed.segment))
 }

@@ -241,3 +241,36 @@ fn a_window_of_extents_that_ends_before_the_read_begins_is_passed_over() {
     assert_eq!(lie_from.get(), None);
     assert_eq!(read.unwrap().to_bytes(), contents[MIB / 2..][..100]);
 }
+
+/// The reader has the start of the file in its cache, and can plan again at once, since it manages the file.
+#[test]
+fn a_read_that_begins_as_its_machine_is_cut_off_shows_one_version() {
+    const LAST: u64 = 29 * MIB as u64;
+    let (world, ws) = cluster(1, 5);
+    let ino = ws[0].save(Ino::ROOT, "f", vec![1; 30 * MIB].into());
+    let manager = ws[0].node.view().map().shard(ino.shard()).unwrap().replicas[0].node;
+    let index = ws.iter().position(|it| it.node.view().me() == manager).unwrap();
+    let (reader, writer) = (&ws[index], &ws[(index + 1) % 5]);
+    let (here, there) = (reader.open(ino, Access::Read), writer.open(ino, Access::Write));
+    reader.run(async move |fs| fs.read(here, 0, 2 * MIB).await).unwrap();
+
+    world.isolate(&reader.computer);
+    let fs = reader.node.client();
+    let reading = reader.computer.spawn(async move {
+        let (read, mut seen) = (fs.begin_long_read(here, 0..30 * MIB as u64).await.unwrap(), Vec::new());
+        for at in (0..=LAST).step_by(MIB) {
+            seen.push(fs.read_part(&read, at, MIB).await.unwrap().to_bytes()[0]);
+        }
+        seen
+    });
+    world.run_for(Duration::from_secs(10));
+    for at in [0, LAST] {
+        writer.run(async move |fs| {
+            fs.write(there, Place::At(at), vec![2; MIB].into()).await.and(fs.fsync(there).await).unwrap()
+        });
+    }
+    world.heal();
+    assert!(world.run_until(Duration::from_secs(60), || reading.is_ready()));
+    let seen = reading.take().unwrap();
+    assert!(seen[0] >= seen[29], "two versions: {seen:?}");
+}
