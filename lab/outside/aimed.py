@@ -7,6 +7,7 @@ import collections, contextlib, ctypes, errno, fcntl, hashlib, json, mmap, os, r
 from pathlib import Path
 sys.dont_write_bytecode = True
 sys.path.insert(0, os.path.dirname(os.path.abspath(__file__)) + "/../bugs/scripts")
+from addressed import Addressed
 from common import Cluster, brief, each, fill, read_back, run, say
 
 SEED, SECONDS = int(sys.argv[1]), float(sys.argv[2])
@@ -35,7 +36,7 @@ def outcome(function, *args):
 
 @contextlib.contextmanager
 def cluster(count, *options, is_bare_refused=False):
-    with tempfile.TemporaryDirectory() as home, Cluster("larkfs", f"{home}/c", count, *options) as c:
+    with tempfile.TemporaryDirectory() as home, (Addressed if os.geteuid() == 0 else Cluster)("larkfs", f"{home}/c", count, *options) as c:
         os.chmod(home, 0o755)
         is_bare_refused and run("mount", "-o", "bind,ro", c.home / "mnt", c.home / "mnt")  # git makes the directories that it misses
         c.up()

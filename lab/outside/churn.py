@@ -9,7 +9,8 @@ ZONES=1 puts a node in any zone at each start, and DEFECT=1 makes the workers ch
 import collections, contextlib, ctypes, errno, fcntl, json, mmap, os, random, re, signal, struct, sys, tempfile, time, traceback
 sys.dont_write_bytecode = True
 sys.path.insert(0, os.path.dirname(os.path.abspath(__file__)) + "/../bugs/scripts")
-from common import EXT4, Cluster, brief, run, say
+from addressed import Addressed
+from common import EXT4, brief, run, say
 
 SEED, SECONDS, FIRST, MOST = map(int, sys.argv[1:5])
 WORKERS, OWNED, TOPS, PATIENCE = 6, int(os.environ.get("OWNED", 10)) << 20, 4, 150
@@ -435,6 +436,6 @@ def main(c):
 
 
 BEGAN = now()
-with tempfile.TemporaryDirectory() as home, Cluster("larkfs", f"{home}/c", MOST, *(sys.argv[5:] or "--capacity 128MiB --lost-after 5 --scrub-period 30".split())) as cluster:
+with tempfile.TemporaryDirectory() as home, Addressed("larkfs", f"{home}/c", MOST, *(sys.argv[5:] or "--capacity 128MiB --lost-after 5 --scrub-period 30".split())) as cluster:
     status = main(cluster)
 sys.exit(status)

@@ -90,6 +90,9 @@ class Cluster:
     def disk(self, index):
         return self.home / f"disk/{index}"
 
+    def group(self, index):
+        """The group that a node runs in, if it is not this process's."""
+
     def start(self, index, is_first=False, data="data", env=None, options=()):
         run("umount", "-l", "-c", self.mounts[index])
         seeds = ",".join(f"{self.net}.{other + 1}:7400" for other in range(min(self.count, 3)) if other != index)
@@ -98,7 +101,7 @@ class Cluster:
                  "--http", f"{self.net}.{index + 1}:7480", *(["--new"] if is_first else ["--join", seeds])]
         log = open(self.home / f"{index}.log", "a")
         self.processes[index] = subprocess.Popen([*map(str, words), *self.options, *options], stdout=log, stderr=log,
-                                                 env={**os.environ, **(env or {})}, start_new_session=True)
+                                                 env={**os.environ, **(env or {})}, start_new_session=True, group=self.group(index))
 
     def stop(self, *indexes):
         for index in indexes:
