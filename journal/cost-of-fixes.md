@@ -88,4 +88,5 @@ The fixes for W26 and W28 have no known cost.
 - An unlock waits for other machines to drop their pages of each file whose stores its machine has just saved for a mapping with a closed descriptor, whoever made them. That takes one more commit for each ([L39](bugs/L39-an-unlock-outran-other-mappings.md)).
 - Each reading of a caller's memory takes a second short-lived thread ([S8](bugs/S8-waiting-writes-took-memory.md)).
 - A node that has restarted itself after an upgrade has the process name `exe` ([H21](bugs/H21-a-node-could-not-restart-after-an-upgrade.md)).
+- A `rename` or `fsync` that waits for another machine's writes keeps its earlier requests to that machine open, for up to ten minutes ([H24](bugs/H24-a-rename-never-caught-up-with-a-writer.md)).
 - A prepare that arrives during a roll call reads the shard's intents, and may be told to start again ([H22](bugs/H22-a-fill-and-a-roll-call-waited-for-each-other.md)).

@@ -1,12 +1,14 @@
 //! No node vouches for a file whose writer has gone with unsaved writes, and no other file is held back.
 
+use std::cell::Cell;
+use std::rc::Rc;
 use std::time::Duration;
 
-use larkfs_base::{Bytes, Ino, Timestamp};
-use larkfs_client::{Access, Error, Handle, Kind, Lock, LockFamily, LockOwner, Place, SetAttr};
+use larkfs_base::{Bytes, Ino, MIB, Timestamp};
+use larkfs_client::{Access, Client, Error, Handle, Kind, Lock, LockFamily, LockOwner, Place, SetAttr};
 use larkfs_world::World;
 
-use crate::cluster::{LEASE_ENDS, Workstation, cluster, new};
+use crate::cluster::{LEASE_ENDS, Workstation, cluster, new, noise};
 
 const ROOT: Ino = Ino::ROOT;
 const LOST: Result<(), Error> = Err(Error::WritesLost);
@@ -506,4 +508,43 @@ fn nor_does_a_program_that_copies_when_its_rename_fails_publish_a_part() {
     let original = job.ws[1].open(job.ino, Access::Read);
     let copied = job.ws[1].run(async move |fs| fs.read(original, 0, 100).await.map(|it| it.to_bytes()));
     assert!(copied != Ok("data".into()), "a part has been published");
+}
+
+/// Node 4 keeps its buffer full, and its link takes over ten seconds to save that. Node 1 makes the `call` meanwhile.
+fn call_beside_a_steady_writer(call: impl AsyncFnOnce(Client, Ino, Handle) -> Result<(), Error> + 'static) {
+    let (world, ws) = cluster(24, 5);
+    let dir = ws[0].mkdir(ROOT, "shot");
+    let ino = ws[0].save(dir, "take", Bytes::new());
+    let (writing, reading) = (ws[4].open(ino, Access::Write), ws[1].open(ino, Access::Read));
+    ws[4].computer.set_link_rate(Some(100_000_000));
+    let (fs, accepted, data) = (ws[4].node.client(), Rc::new(Cell::new(0)), noise(0, MIB));
+    let end = accepted.clone();
+    ws[4].computer.spawn(async move {
+        while fs.write(writing, Place::At(end.get()), data.clone()).await.is_ok() {
+            end.update(|end| end + MIB as u64);
+        }
+    });
+    world.run_for(Duration::from_secs(1));
+    let (fs, earlier) = (ws[1].node.client(), accepted.get());
+    let outcome = ws[1].computer.spawn(async move { call(fs, dir, reading).await });
+    assert!(world.run_until(Duration::from_secs(30), || outcome.is_ready()), "the call does not end");
+    assert_eq!(outcome.take(), Some(Ok(())));
+    world.isolate(&ws[4].computer);
+    let saved = ws[2].run(async move |fs| fs.getattr(ino).await).unwrap().attr.size;
+    assert!(saved >= earlier && earlier >= 100 * MIB as u64, "{saved} of {earlier} bytes are saved");
+}
+
+#[test]
+fn an_fsync_beside_a_steady_writer_on_a_slow_link_ends_once_the_earlier_writes_are_saved() {
+    call_beside_a_steady_writer(async |fs, _, handle| fs.fsync(handle).await);
+}
+
+#[test]
+fn so_does_a_rename_of_that_writers_file() {
+    call_beside_a_steady_writer(async |fs, dir, _| fs.rename(dir, b"take", dir, b"old", true).await);
+}
+
+#[test]
+fn so_does_a_rename_of_the_directory_above_that_writers_file() {
+    call_beside_a_steady_writer(async |fs, _, _| fs.rename(ROOT, b"shot", ROOT, b"moved", true).await);
 }
