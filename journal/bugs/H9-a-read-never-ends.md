@@ -29,6 +29,19 @@ Saves to such a file wait for the scan. That is 1.1 to 1.7 s in that case on a q
 and by the rule above that goes on to a minute. A scan now runs to its end whatever becomes of its caller, and a node has at most 256 (`client/src/reader.rs`).
 `reads_that_are_given_up_hold_saves_back_no_longer_than_others_do` fails without that.
 
-## On a starved host
-`known/busy_read.py` once ran out of its 60 s, in a `make test` beside other work, at a load of 400. It takes 3 to 13 s on one or two cores of its own. With two cores shared among 8 or 16 busy loops, it ran out in two runs of two, and no lease was lost.
-By the code, a scan that needs over 16 s of such a host first wastes turns of 2, 4, 8 and 16 s. To lengthen a turn while its reader keeps asking would spare those, and was not tried. The test and its limit are unchanged.
+## A second cause: the cleaner
+**Found by** `make test`, in which `known/busy_read.py` ran out of its 60 s now and then on a busy host. That was first put down to a lack of processor time, which was wrong.
+
+The scan did end. But the cleaner begins to move a table's segments when they are 20 s old, and a scan does not correct for its moves. So one of the plan's segments had gone before it was fetched,
+and the read began again, to be overtaken again. The script reads after 10 s, so only a slow host let the cleaner in. When it was made to wait 60 s first, four runs of four hung.
+
+A read whose fetch has failed once now fetches the bytes of each answer of its next scan at once, and keeps them. It asks again about any that have gone (`Fetching` in `client/src/reader.rs`).
+With the wait of 60 s, five runs of five then ended in 8 to 15 s, in a development build on a busy host. `a_read_ends_while_the_cleaner_keeps_moving_a_table_that_is_rewritten` fails without the fix. The script and its limit are unchanged.
+
+That second scan takes longer, by its fetches, and saves to the file wait for its turns. It holds a copy of the read's bytes. Neither was measured.
+
+## What is still open
+A new manager knows nothing of a scan, which then begins again. So a read does not end while its file keeps changing and the shard changes its manager more often than a scan takes.
+That was seen at a host load of over 600. `a_slow_read_of_a_busy_file_ends_although_its_manager_keeps_changing` shows it.
+
+To shorten the scan, a turn was lengthened for as long as its reader kept asking. On a starved host the read then took from 25 to over 60 s, against 34 to 60 s, and saves waited longer, so that was not kept.

@@ -17,7 +17,7 @@ use larkfs_base::{Bytes, Ino, MIB, Rope, Span};
 use larkfs_cache::Location;
 use larkfs_host::{Budget, Lane, Permit, Work};
 
-use super::{Destination, Plan, Reader};
+use super::{Destination, Fetching, Plan, Reader};
 use crate::allowance::Allowance;
 use crate::files::OpenFile;
 use crate::files::buffer::Paint;
@@ -120,7 +120,7 @@ impl Reader {
             let end = self.end_of_plan(file.ino, range.clone()).await?;
             let plan = {
                 let _no_commit = file.hold_commits().await;
-                self.plan(file, range.start..end).await?
+                self.plan(file, range.start..end, Fetching::Afterwards).await?
             };
             if let Some((at, span)) = misses.drain(..).find(|&miss| has_not_moved(&plan, miss)) {
                 // No writer has overtaken that try: the bytes are out of reach. A plain read waits until they are back.

@@ -3,7 +3,7 @@
 use std::collections::BTreeMap;
 use std::ops::Range;
 
-use futures::future::try_join_all;
+use futures::future::{join_all, try_join_all};
 use larkfs_base::{Bytes, KIB, Rope, Span};
 use larkfs_cache::{Cache, Location};
 use larkfs_host::{Class, Host, Lane, Work};
@@ -30,22 +30,32 @@ pub(crate) struct Plan {
 enum Part {
     Here(Rope),
     Stored(Span),
+    /// Stored, and copied already, so its segment may go.
+    Kept(Span, Bytes),
 }
 
 impl Part {
     fn len(&self) -> u64 {
         match self {
             Part::Here(bytes) => bytes.len() as u64,
-            Part::Stored(span) => span.len.into(),
+            Part::Stored(span) | Part::Kept(span, _) => span.len.into(),
+        }
+    }
+
+    fn span(&self) -> Option<Span> {
+        match self {
+            Part::Here(_) => None,
+            Part::Stored(span) | Part::Kept(span, _) => Some(*span),
         }
     }
 
     fn slice(&self, range: Range<u64>) -> Part {
+        let within = range.start as usize..range.end as usize;
+        let slice = |span: &Span| span.slice(range.start as u32, (range.end - range.start) as u32);
         match self {
-            Part::Here(bytes) => Part::Here(bytes.slice(range.start as usize..range.end as usize)),
-            Part::Stored(span) => {
-                Part::Stored(span.slice(range.start as u32, (range.end - range.start) as u32))
-            }
+            Part::Here(bytes) => Part::Here(bytes.slice(within)),
+            Part::Stored(span) => Part::Stored(slice(span)),
+            Part::Kept(span, bytes) => Part::Kept(slice(span), bytes.slice(within)),
         }
     }
 }
@@ -125,8 +135,7 @@ impl Plan {
     /// Whether both are sure to give the same bytes. Those that are at hand are not compared.
     pub fn is_same(&self, other: &Plan) -> bool {
         let is_same_part = |((at, part), (other_at, other)): ((&u64, &Part), (&u64, &Part))| {
-            at == other_at
-                && matches!((part, other), (Part::Stored(span), Part::Stored(other)) if span == other)
+            at == other_at && part.span().is_some() && part.span() == other.span()
         };
         self.range == other.range
             && self.coats.is_empty()
@@ -137,17 +146,32 @@ impl Plan {
 
     /// About how much memory it keeps alive.
     pub fn bytes(&self) -> usize {
-        let here = self.parts.values().filter(|part| matches!(part, Part::Here(_))).map(Part::len);
+        let here = self.parts.values().filter(|part| !matches!(part, Part::Stored(_))).map(Part::len);
         let coats = self.coats.iter().filter(|(_, it)| !matches!(it, Paint::Hole));
         let data: u64 = here.chain(coats.map(|(range, _)| range.end - range.start)).sum();
         data as usize + (self.parts.len() + self.coats.len()) * 2 * size_of::<(u64, Part)>()
     }
 
     pub fn spans(&self) -> Vec<Span> {
-        self.parts
-            .values()
-            .filter_map(|part| if let Part::Stored(span) = part { Some(*span) } else { None })
-            .collect()
+        self.parts.values().filter_map(Part::span).collect()
+    }
+
+    /// Copies the stored parts that begin in `ranges`, which must be in order. Stops at the first that cannot be read,
+    /// and returns its offset in the file.
+    pub async fn keep(&mut self, ranges: &[Range<u64>], host: &Host, cache: &Cache) -> Option<u64> {
+        let parts = ranges.iter().flat_map(|range| self.parts.range(range.clone()));
+        let stored = Vec::from_iter(parts.filter_map(|(&at, part)| Some((at, part.span()?))));
+        for step in stored.chunks(PARTS_AT_ONCE_MAX) {
+            host.charge(Work::Operations(step.len()));
+            let reads = step.iter().map(|&(_, span)| cache.read_at(span, Class::Read, Location::MayBeOld));
+            for (&(at, span), read) in step.iter().zip(join_all(reads).await) {
+                let Ok(bytes) = read else { return Some(at) };
+                // A small piece would keep a whole block of the cache alive.
+                self.parts.insert(at, Part::Kept(span, bytes.pieces().concat().into()));
+            }
+            host.give_way().await;
+        }
+        None
     }
 
     /// Fetches all the parts. On failure, returns a span that could not be read and its offset in the file.
@@ -173,6 +197,7 @@ impl Plan {
     ) -> std::result::Result<Rope, (u64, Span)> {
         let fetch = async |(at, part)| match part {
             Part::Here(bytes) => Ok((at, bytes)),
+            Part::Kept(_, bytes) => Ok((at, bytes.into())),
             Part::Stored(span) => {
                 cache.read_at(span, Class::Read, location).await.map(|bytes| (at, bytes)).or(Err((at, span)))
             }

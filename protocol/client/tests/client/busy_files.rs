@@ -175,3 +175,75 @@ fn reads_that_are_given_up_hold_saves_back_no_longer_than_others_do() {
     assert!(ws[4].count("client_scans") > 0);
     assert!(*longest_save.borrow() < Duration::from_secs(3), "a save took {longest_save:?}");
 }
+
+/// The table's older segments are mostly dead, so the cleaner deletes some of them while a slow reader scans it.
+#[test]
+fn a_read_ends_while_the_cleaner_keeps_moving_a_table_that_is_rewritten() {
+    let (world, ws) = cluster(7, 7);
+    let ino = ws[0].save(Ino::ROOT, "table", vec![0; FILE_BYTES].into());
+    let (writing, fs, host) = (ws[1].open(ino, Access::Write), ws[1].node.client(), ws[1].computer.host());
+    let _writer = ws[1].computer.spawn(async move {
+        let mut random = fastrand::Rng::with_seed(1);
+        loop {
+            for _ in 0..500 {
+                let at = Place::At(random.u64(..FILE_BYTES as u64 / 8) * 8);
+                fs.write(writing, at, Bytes::from_static(b"12345678")).await.unwrap();
+            }
+            fs.fsync(writing).await.unwrap();
+            host.sleep(Duration::from_millis(100)).await;
+        }
+    });
+    let moves = || ws.iter().map(|it| it.count("cleaner_segments_compacted")).sum::<u64>();
+    assert!(world.run_until(Duration::from_secs(120), || moves() > 20), "the cleaner has not begun");
+    let (reading, fs) = (ws[5].open(ino, Access::Read), ws[5].node.client());
+    ws[5].computer.set_link_delay(Duration::from_millis(20));
+    let read = ws[5].computer.spawn(async move { fs.read(reading, 0, 1 << 20).await.unwrap().to_bytes() });
+    assert!(world.run_until(Duration::from_secs(60), || read.is_ready()), "the read has not ended");
+    // Whoever needs a third can be overtaken any number of times, if the writers are busier.
+    assert!(ws[5].count("client_scans") <= 2, "the cleaner has spoilt the second scan too");
+    let table = read.take().unwrap();
+    assert_eq!(table.len(), FILE_BYTES);
+    assert!(table.chunks(8).all(|record| record == b"12345678" || record == [0; 8]));
+}
+
+/// Whoever manages the file stalls every few seconds, as on a starved host, and the scan needs longer than that.
+#[larkfs_bugs::race(H9, "the read has not ended")]
+#[test]
+fn a_slow_read_of_a_busy_file_ends_although_its_manager_keeps_changing() {
+    let (world, ws) = cluster(8, 7);
+    let ino = ws[0].save(Ino::ROOT, "table", vec![0; FILE_BYTES].into());
+    let replicas = ws[0].node.view().map().shard(ino.shard()).unwrap().replicas.clone();
+    let others = Vec::from_iter(ws.iter().filter(|it| !replicas.contains(&it.node.view().replica())));
+    let (writer, reader) = (others[0], others[1]);
+    let (writing, record) = (writer.open(ino, Access::Write), Bytes::from_static(b"12345678"));
+    let first = record.clone();
+    writer.run(async move |fs| {
+        for at in (0..FILE_BYTES as u64).step_by(24) {
+            fs.write(writing, Place::At(at), first.clone()).await.unwrap();
+        }
+        fs.fsync(writing).await.unwrap();
+    });
+    let (fs, host) = (writer.node.client(), writer.computer.host());
+    let _writer = writer.computer.spawn(async move {
+        loop {
+            fs.write(writing, Place::At(0), record.clone()).await.unwrap();
+            fs.fsync(writing).await.unwrap();
+            host.sleep(Duration::from_millis(20)).await;
+        }
+    });
+    let (reading, fs) = (reader.open(ino, Access::Read), reader.node.client());
+    reader.computer.set_link_delay(Duration::from_millis(150));
+    let read = reader.computer.spawn(async move { fs.read(reading, 0, 1 << 20).await.unwrap().len() });
+    let queries = || Vec::from_iter(ws.iter().map(|it| it.count("manager_queries")));
+    let has_ended = (0..20).any(|_| {
+        let before = queries();
+        world.run_for(Duration::from_secs(4));
+        let after = queries();
+        let manager = &ws[(0..ws.len()).max_by_key(|&it| after[it] - before[it]).unwrap()].computer;
+        manager.pause();
+        world.run_for(Duration::from_secs(3));
+        manager.resume();
+        read.is_ready()
+    });
+    assert!(has_ended, "the read has not ended");
+}
