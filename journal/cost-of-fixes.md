@@ -80,7 +80,8 @@ The fixes for W26 and W28 have no known cost.
 - A truncation that meets a notice of growth can ask for the size a second time, which takes up to 250 ms more if the manager is slow ([W32](bugs/W32-bytes-outlived-a-truncation.md)).
 - A change that takes effect after its caller has been killed costs one notice to the kernel and one question of the guard ([W34](bugs/W34-a-killed-change-left-an-old-size.md)).
 - A read of a busy file that the cleaner has overtaken fetches its bytes during its second scan, so saves to that file can wait longer ([H9](bugs/H9-a-read-never-ends.md)).
-- A long read takes twice as long to fail at lost bytes, and keeps its memory while it waits for bytes that are out of reach ([W36](bugs/W36-a-cut-off-read-showed-two-versions.md)).
+- A long read takes twice as long to fail at lost bytes, and fetches everything again after waiting for bytes that were out of reach ([W36](bugs/W36-a-cut-off-read-showed-two-versions.md)).
+- Ctrl-Z takes effect on a waiting program only when its call has ended ([W40](bugs/W40-a-suspended-program-got-eintr.md)).
 - `accept-loss` asks for another run if a machine that some file needs did not answer during its walk ([W38](bugs/W38-sound-files-were-listed-for-deleting.md)). It and `fsck` go through the records of losses 256 shards at a time ([B15](bugs/B15-a-large-loss-could-not-be-named.md)).
 - If a file is closed while stores to it wait for room, the next unlock of each program that may have mapped it gives `EIO`, even if they are saved in the end. After an `exit`, that is every lock on the machine ([L30](bugs/L30-an-unlock-hid-dropped-changes.md)).
 - After a restore or a move of its directory, a node reads its whole store once, and status is `degraded` for that long ([L35](bugs/L35-a-torn-backup-was-believed.md)).

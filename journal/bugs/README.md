@@ -125,6 +125,8 @@ The *first audit of the code* is the [hostile reading of `d214d2e`](../open-bugs
 - [W36](W36-a-cut-off-read-showed-two-versions.md): A long read on a machine that was cut off showed two versions.
 - [W37](W37-a-copy-missed-its-own-append.md): `sendfile` and `copy_file_range` can end before a line that their program has just appended.
 - [W38](W38-sound-files-were-listed-for-deleting.md): `accept-loss` advised deleting files that were sound.
+- [W40](W40-a-suspended-program-got-eintr.md): A program that was suspended while it waited got `EINTR`.
+- [W43](W43-waiting-reads-took-the-room-of-others.md): Long reads that waited made those of other files show two versions.
 
 ## Other promises
 - [B1](B1-status-better-than-the-truth.md): Status said better than the truth.

@@ -14,7 +14,7 @@ If they turn out to be lost, it goes on without fetching beforehand, as it did. 
 **Tests.** `a_read_that_begins_as_its_machine_is_cut_off_shows_one_version` fails without the fix. `a_long_read_gives_what_lies_before_lost_bytes_and_then_fails` shows that the waiting ends.
 The tester's script, run again on real nodes, showed one version in all three turns.
 
-**Cost** (reasoned). A read that waits keeps its share of the machine's 128 MiB for such reads, so others may find no room meanwhile (W12). A long read finds out twice that bytes are lost, which takes a quarter of a second more, or some ten seconds if every node must be asked. No format changes.
+**Cost** (reasoned). At first a read that waited kept its share of the machine's 128 MiB for such reads, which caused [W43](W43-waiting-reads-took-the-room-of-others.md). A long read finds out twice that bytes are lost, which takes a quarter of a second more, or some ten seconds if every node must be asked. No format changes.
 
 ## What is left
 A read that meets lost bytes is not fetched beforehand. So, like the others that W12 lists, it can show two versions if the file is overwritten meanwhile. No test shows that form.

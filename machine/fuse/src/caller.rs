@@ -186,10 +186,13 @@ pub(crate) fn is_being_killed(thread: u32) -> bool {
         || stat_in_exit(thread, &status, FLAGS_FIELD).is_some_and(|flags| flags & PF_SIGNALED != 0)
 }
 
-/// False only if the thread can be seen to have no signal waiting for it.
+/// False only if the thread can be seen to have no signal waiting that would run a handler or end its process. A program
+/// that is merely suspended and resumed has no reason to expect `EINTR`.
 pub(crate) fn may_have_signal(thread: u32) -> bool {
     read(thread, "status").is_none_or(|status| {
-        (signals(&status, "SigPnd:") | signals(&status, "ShdPnd:")) & !signals(&status, "SigBlk:") != 0
+        let of = |label| signals(&status, label);
+        let heeded = of("SigCgt:") | !(HARMLESS_SIGNAL_BITS | of("SigIgn:"));
+        (of("SigPnd:") | of("ShdPnd:")) & !of("SigBlk:") & heeded != 0
     })
 }
 

@@ -124,6 +124,8 @@ impl Reader {
             };
             if let Some((at, span)) = misses.drain(..).find(|&miss| has_not_moved(&plan, miss)) {
                 // No writer has overtaken that try: the bytes are out of reach. A plain read waits until they are back.
+                // That can last for a whole outage, during which reads of other files need the room.
+                (room, chunks) = (None, Chunks::new());
                 match self.read_as(Destination::Caller, opened, at, span.len as usize).await {
                     Ok(_) => tries -= 1,
                     // What lies before them can still be read.

@@ -7,7 +7,7 @@ use std::time::Duration;
 use larkfs_base::{Bytes, Ino, MIB, codec};
 use larkfs_client::{Access, Error, Place};
 
-use crate::cluster::{cluster, cluster_with_disks, noise};
+use crate::cluster::{Workstation, cluster, cluster_with_disks, noise};
 
 #[test]
 fn all_parts_show_the_version_at_which_the_read_began() {
@@ -273,4 +273,41 @@ fn a_read_that_begins_as_its_machine_is_cut_off_shows_one_version() {
     assert!(world.run_until(Duration::from_secs(60), || reading.is_ready()));
     let seen = reading.take().unwrap();
     assert!(seen[0] >= seen[29], "two versions: {seen:?}");
+}
+
+/// The two that wait would take so much of the machine's room for such reads that the third found none.
+#[test]
+fn reads_that_wait_for_stores_which_are_off_leave_room_for_a_read_of_another_file() {
+    const LEN: usize = 50 * MIB;
+    let (world, ws) = cluster(3, 14);
+    let (old, live) =
+        (ws[0].save(Ino::ROOT, "old", noise(1, LEN)), ws[0].save(Ino::ROOT, "live", Bytes::new()));
+    let (reader, writer, map) = (&ws[1], &ws[0], ws[0].node.view().map());
+    let (waiting, here) = (reader.open(old, Access::Read), reader.open(live, Access::Read));
+    let there = writer.open(live, Access::Write);
+    let replicas = [old, live].map(|ino| map.shard(ino.shard()).unwrap().replicas.clone()).concat();
+    let stores = ws[2..].iter().rev().filter(|it| !replicas.contains(&it.node.view().replica()));
+    let is_seat = |it: &&Workstation| map.council.seats.contains(&it.node.view().replica());
+    assert_eq!(stores.filter(|it| !is_seat(it)).take(3).map(|it| it.computer.kill()).count(), 3);
+    world.run_for(Duration::from_secs(10));
+    let waiters = [(); 2].map(|()| {
+        let fs = reader.node.client();
+        reader.computer.spawn(async move { fs.begin_long_read(waiting, 0..LEN as u64).await.is_ok() })
+    });
+    let save = |byte: u8| {
+        writer.run(async move |fs| {
+            for at in (0..LEN as u64).step_by(MIB) {
+                fs.write(there, Place::At(at), vec![byte; MIB].into()).await.unwrap();
+            }
+            fs.fsync(there).await.unwrap()
+        })
+    };
+    save(1);
+    world.run_for(Duration::from_secs(10));
+    let read = reader.run(async move |fs| fs.begin_long_read(here, 0..LEN as u64).await).unwrap();
+    save(2);
+    world.run_for(Duration::from_secs(30));
+    let last = reader.run(async move |fs| fs.read_part(&read, LEN as u64 - 1, 1).await).unwrap();
+    assert!(waiters.iter().all(|it| !it.is_ready()), "the others have not waited");
+    assert_eq!(last.to_bytes()[..], [1], "the read has shown a later version");
 }

@@ -1,0 +1,14 @@
+# W43: long reads that waited made those of other files show two versions
+
+**Found by** a tester of the fix for [W36](W36-a-cut-off-read-showed-two-versions.md), which caused it.
+
+**How it showed.** Three of twelve nodes were off, and two programs each waited in one `pread` of a 50 MiB scene. A third on that machine read 48 MiB of a healthy file, whose first and then last mebibyte another machine kept saving.
+Of 48 such reads, 43 had the new last mebibyte with the old first. Before the fix for W36, none of 67 had.
+
+**Cause.** A machine has 128 MiB for the bytes that long reads fetch beforehand, and a read that finds no room goes without. The waiting reads kept their shares for as long as the machines were off.
+
+**Fix.** A read gives up its room, and what it has fetched, before it waits (`client/reader/long_reads.rs`).
+
+**Test.** `reads_that_wait_for_stores_which_are_off_leave_room_for_a_read_of_another_file` fails without the fix.
+
+**Cost** (reasoned). A read that has waited fetches everything again, and may find no room then, like any new one (W12).
