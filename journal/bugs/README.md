@@ -84,6 +84,7 @@ The *first audit of the code* is the [hostile reading of `d214d2e`](../open-bugs
 - [H20](H20-a-punch-never-caught-up-with-readers.md): A wide punch did not return while programs kept reading the mapping.
 - [H21](H21-a-node-could-not-restart-after-an-upgrade.md): A node could not restart itself once its program had been replaced.
 - [H22](H22-a-fill-and-a-roll-call-waited-for-each-other.md): A page fill and a new manager's roll call waited for each other.
+- [H23](H23-a-slow-node-never-caught-up.md): A node that had fallen behind with its recalls never caught up.
 - [H24](H24-a-rename-never-caught-up-with-a-writer.md): A `rename` or `fsync` never caught up with another machine's steady writer.
 
 ## Wrong answers

@@ -46,11 +46,12 @@ use std::rc::Rc;
 use std::time::Duration;
 
 use futures::channel::oneshot;
+use futures::future::Shared;
 use futures::{StreamExt, stream};
 use larkfs_base::{Ino, Instant, LeaseId, ShardId};
 use larkfs_host::{Host, Signal};
 use larkfs_map::{HeldLease, View};
-use larkfs_meta::{ListShown, Router, Token, WriterId};
+use larkfs_meta::{ListShown, Router, Serial, Token, WriterId};
 
 use self::calls::ShardSession;
 pub(crate) use self::calls::{Order, Waiter, inode_in};
@@ -68,6 +69,9 @@ use crate::{Error, Handle, Kernel};
 const OWNERS_RENEWED_AT_ONCE: usize = 16;
 /// A node that has been stopped finds the kernel's news of killed programs waiting, and needs a moment to take it in.
 const NEWS_OF_KILLS_TIME: Duration = Duration::from_millis(500);
+
+/// The answer that a recall is going to get.
+type RecallAnswer = Shared<oneshot::Receiver<Vec<Ino>>>;
 
 /// A handle on the session. Its clones share one state.
 #[derive(Clone)]
@@ -92,6 +96,7 @@ struct State {
     kills_known_at: Cell<Option<Instant>>,
     tokens: RefCell<Tokens>,
     invalidations: PendingInvalidations,
+    recalls_in_hand: RefCell<BTreeMap<(ShardId, Serial), RecallAnswer>>,
     sweeping: Cell<bool>,
     /// Whether a task is cutting the token table down to its bound.
     evicting: Cell<bool>,
@@ -121,6 +126,7 @@ impl Session {
             kills_known_at: Cell::new(None),
             tokens: RefCell::default(),
             invalidations: PendingInvalidations::new(view.host(), files, kernel.clone()),
+            recalls_in_hand: RefCell::default(),
             sweeping: Cell::new(false),
             evicting: Cell::new(false),
             unsure_files: RefCell::default(),

@@ -4,6 +4,8 @@
 
 use std::collections::BTreeMap;
 
+use futures::FutureExt;
+use futures::channel::oneshot;
 use larkfs_base::{Ino, ShardId};
 use larkfs_host::Work;
 use larkfs_meta::{Answer, Recall, Serial, Term, Token};
@@ -52,7 +54,25 @@ impl Session {
         term >= known
     }
 
+    /// A manager repeats a recall for as long as it has no answer. The copies share the first one's answer. If each gave
+    /// the kernel more to do, a machine that had once fallen behind would never catch up.
     pub(super) async fn answer_recall(self, recall: Recall) -> Vec<Ino> {
+        let id = (recall.shard, recall.serial);
+        let first = self.0.recalls_in_hand.borrow().get(&id).cloned();
+        if let Some(first) = first
+            && let Ok(still_read) = first.await
+        {
+            return still_read;
+        }
+        let (tell_copies, answer) = oneshot::channel();
+        self.0.recalls_in_hand.borrow_mut().insert(id, answer.shared());
+        let still_read = self.obey_recall(recall).await;
+        self.0.recalls_in_hand.borrow_mut().remove(&id);
+        let _there_may_be_none = tell_copies.send(still_read.clone());
+        still_read
+    }
+
+    async fn obey_recall(&self, recall: Recall) -> Vec<Ino> {
         let Recall { shard, serial, tokens, size, is_truncation, moved_to } = recall;
         self.host().meters().add("client_recalls", 1);
         self.meet_term(shard, serial.term);

@@ -6,7 +6,7 @@ use std::rc::Rc;
 use std::time::Duration;
 
 use futures::FutureExt;
-use larkfs_base::{Bytes, Ino};
+use larkfs_base::{Bytes, Ino, Instant};
 use larkfs_client::{Forgetting, Kernel};
 use larkfs_host::{Host, Signal};
 
@@ -49,6 +49,9 @@ pub struct KeepingKernel {
     pub ended: RefCell<BTreeSet<u32>>,
     /// The size in the latest notice of each file's growth.
     pub grown: RefCell<BTreeMap<Ino, u64>>,
+    /// If set, it deals with notices of growth one at a time, and each takes this long.
+    pub growing_time: Cell<Option<Duration>>,
+    growing_until: Cell<Instant>,
     /// The inodes whose owners it has been made to ask for.
     pub renewed: RefCell<BTreeSet<Ino>>,
 }
@@ -64,6 +67,8 @@ impl KeepingKernel {
             killed: RefCell::default(),
             ended: RefCell::default(),
             grown: RefCell::default(),
+            growing_time: Cell::default(),
+            growing_until: Cell::default(),
             renewed: RefCell::default(),
         }
     }
@@ -92,7 +97,9 @@ impl Kernel for KeepingKernel {
 
     fn grow(&self, ino: Ino, size: u64) -> Forgetting {
         self.grown.borrow_mut().insert(ino, size);
-        async {}.boxed_local()
+        let Some(time) = self.growing_time.get() else { return async {}.boxed_local() };
+        self.growing_until.update(|until| until.max(self.host.now()) + time);
+        self.host.sleep_until(self.growing_until.get()).boxed_local()
     }
 
     fn renew_owner(&self, ino: Ino) -> Forgetting {

@@ -20,6 +20,7 @@ mod owed_drops;
 mod peak;
 mod random;
 mod renames;
+mod repeated_recalls;
 mod reservations;
 mod rights;
 mod roll_calls;
