@@ -127,6 +127,7 @@ The *first audit of the code* is the [hostile reading of `d214d2e`](../open-bugs
 - [W37](W37-a-copy-missed-its-own-append.md): `sendfile` and `copy_file_range` can end before a line that their program has just appended.
 - [W38](W38-sound-files-were-listed-for-deleting.md): `accept-loss` advised deleting files that were sound.
 - [W40](W40-a-suspended-program-got-eintr.md): A program that was suspended while it waited got `EINTR`.
+- [W41](W41-a-move-unmounts-what-is-below.md): Another machine's move of a directory can unmount what is mounted below it.
 - [W43](W43-waiting-reads-took-the-room-of-others.md): Long reads that waited made those of other files show two versions.
 
 ## Other promises
@@ -145,6 +146,7 @@ The *first audit of the code* is the [hostile reading of `d214d2e`](../open-bugs
 - [B13](B13-df-offered-the-disks-of-drained-machines.md): `df` offered the disks of drained machines.
 - [B14](B14-ok-with-one-of-five-drained.md): Status said `ok` with one of five machines drained.
 - [B15](B15-a-large-loss-could-not-be-named.md): After a large loss in a large cluster, `fsck` and `accept-loss` would name no file.
+- [B17](B17-buffers-that-cannot-be-pinned.md): `read` and `write` give `EFAULT` for memory that Linux cannot pin.
 
 ## Checks
 - [T1](T1-the-simulators-excuses.md): The checks excused more than the promises do.
