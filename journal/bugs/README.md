@@ -86,6 +86,8 @@ The *first audit of the code* is the [hostile reading of `d214d2e`](../open-bugs
 - [H22](H22-a-fill-and-a-roll-call-waited-for-each-other.md): A page fill and a new manager's roll call waited for each other.
 - [H23](H23-a-slow-node-never-caught-up.md): A node that had fallen behind with its recalls never caught up.
 - [H24](H24-a-rename-never-caught-up-with-a-writer.md): A `rename` or `fsync` never caught up with another machine's steady writer.
+- [H25](H25-two-mappers-outran-the-saving.md): A node grows without bound while two machines keep storing to one mapped file.
+- [H26](H26-renames-behind-a-partly-cut-off-manager.md): Renames waited behind a manager that was partly cut off.
 
 ## Wrong answers
 - [W1](W1-cached-reads.md): Reads through the page cache were short, stale or padded with zeroes.
