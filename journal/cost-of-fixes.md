@@ -88,6 +88,7 @@ The fixes for W26 and W28 have no known cost.
 - `fsck`, `accept-loss` and `where` take an empty commit for each name, and fail for a shard that cannot commit. With debug programs, `fsck` took up to twice as long ([L38](bugs/L38-a-deposed-manager-cost-sound-names.md)).
 - A clean stop, and so a shutdown, lasts as long as its writes take to save, up to about ten minutes. It used to give them up after 20 s ([L36](bugs/L36-a-clean-stop-gave-up-early.md)).
 - An unlock waits for other machines to drop their pages of each file whose stores its machine has just saved for a mapping with a closed descriptor, whoever made them. That takes one more commit for each ([L39](bugs/L39-an-unlock-outran-other-mappings.md)).
+- The chair sends up to four datagrams in each round of renewals to members that are down. After a power cut, a shard that has only a bare majority waits for its node's lease, and up to 12 s more if the map names a new replica that is down ([L40](bugs/L40-early-snapshots-ran-old-shards.md)).
 - Each reading of a caller's memory takes a second short-lived thread ([S8](bugs/S8-waiting-writes-took-memory.md)).
 - A node that has restarted itself after an upgrade has the process name `exe` ([H21](bugs/H21-a-node-could-not-restart-after-an-upgrade.md)).
 - A `rename` or `fsync` that waits for another machine's writes keeps its earlier requests to that machine open, for up to ten minutes ([H24](bugs/H24-a-rename-never-caught-up-with-a-writer.md)).

@@ -87,7 +87,7 @@ After 30 s away the founder has no seat, so nobody comes. And after a power cut 
 as nearly all do by `--join`, that it was no member. **They erased their metadata, one after another.** No seed draws a copy that old; we found it by reading.
 
 Now each hello, renewal and enrolment names the latest council that its sender knows. A lone founder that hears of a later one stops before it answers,
-and its next start catches up. The chair also calls a founder that is away. With `--join` it does not start before
+and its next start catches up. The chair also calls a founder that is away, and [the other early members](bugs/L40-early-snapshots-ran-old-shards.md). With `--join` it does not start before
 a member has answered. With `--new` it cannot be told from a cluster that is still forming: until a member reaches it, its mount is empty, and it would admit a new machine.
 
 That was not enough. Copies taken at random moments of the forming (1 of 400, and then 1 of 1,000) showed two more ways out of being alone.

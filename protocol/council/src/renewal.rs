@@ -14,7 +14,6 @@ use larkfs_host::Signal;
 use larkfs_map::HeldLease;
 use larkfs_replica::RaftGroup;
 
-use crate::boot::FOUNDER;
 use crate::calls::{Applicant, Enrol, Filed, Hello, Renew, Renewed};
 use crate::enrolment::enrol;
 use crate::lease::{Holder, RENEWAL_INTERVAL, TERM, TERM_HELD};
@@ -24,6 +23,8 @@ const RETRY_INTERVAL: Duration = lease_times::RENEWAL_RETRY_INTERVAL;
 const CHAIR_SILENCE_MAX: Duration = lease_times::CHAIR_SILENCE_MAX;
 /// How long the other parts get to bring their reports in line with a new map.
 const DIGESTION_TIME: Duration = Duration::from_millis(300);
+/// Of the members without a lease, the chair says hello in each round to so many, the earliest to have joined first.
+const ABSENT_HAILED_MAX: usize = 4;
 
 pub struct Renewal {
     holder: RefCell<Holder>,
@@ -161,12 +162,11 @@ impl Local {
             ailment: self.self_test.ailment(),
         };
         council.seats.iter().for_each(|seat| self.view.rpc().cast_datagram(seat.node, &request));
-        // A founder that returns with its first disk knows nobody to ask.
-        if self.chair().is_some() && map.members.contains_key(&FOUNDER.node) && !map.holds_lease(FOUNDER.node)
-        {
-            self.view
-                .rpc()
-                .cast_datagram(FOUNDER.node, &Hello { council: council.version, ..Hello::default() });
+        // The first members may return with their first disks, and then know nobody to ask but each other.
+        if self.chair().is_some() {
+            let hello = Hello { council: council.version, ..Hello::default() };
+            let absent = map.members.keys().filter(|&&node| !map.holds_lease(node));
+            absent.take(ABSENT_HAILED_MAX).for_each(|&node| self.view.rpc().cast_datagram(node, &hello));
         }
     }
 

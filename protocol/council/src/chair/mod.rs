@@ -21,7 +21,7 @@ use larkfs_base::{Instant, NodeId};
 use larkfs_host::Signal;
 use larkfs_host::rpc::{Caller, Request};
 use larkfs_map::{Edit, Reign, Ruling};
-use larkfs_replica::{Leader, RaftGroup};
+use larkfs_replica::{Batch, Leader, RaftGroup};
 use rand::Rng;
 
 use self::forgetting::Inquiry;
@@ -87,6 +87,13 @@ impl Chair {
             Ok(draft) => draft,
             Err(error) => return host.machine().halt(&format!("the council's state is unreadable: {error}")),
         };
+        // Either this node has been deposed already, or its council is of old disks. Only in the second case can it commit.
+        if local.atlas.version() > draft.map().version {
+            if leader.propose(Batch::default()).await.is_ok() {
+                local.contacts.stop_as_rolled_back();
+            }
+            return;
+        }
         local.atlas.adopt(draft.map().clone());
         let (from, tag) = (draft.next_version(), host.random(|random| random.random()));
         draft.edit(Edit::Reign(Reign { from, began: host.wall_clock(), tag }));

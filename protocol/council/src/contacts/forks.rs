@@ -113,6 +113,31 @@ impl Contacts {
         (kinship, overrules)
     }
 
+    /// A hello by datagram has no lineage. If it names a later council, this node's own may be a fork, which has no other
+    /// reason to ask around while it works.
+    pub(super) fn look_into(self: &Rc<Self>, hello: &Hello) {
+        if hello.map_version == 0 && self.has_lease() && hello.council > self.council().version {
+            let contacts = self.clone();
+            self.rpc.host().spawn(async move { drop(contacts.survey().await) });
+        }
+    }
+
+    /// A real chair can overwrite this node's replica of a forked council before any hello has passed. Its `map` would then
+    /// hide the fork, and lead this node's old shards to the real replicas. Returns whether the node has stopped instead.
+    pub fn stop_if_forked_from(&self, map: &ClusterMap) -> bool {
+        let own = self.latest_map();
+        let kinship = own.lineage.kinship(own.version, &map.lineage, map.version);
+        let is_rolled_back = matches!(kinship, Kinship::RolledBack { .. });
+        if is_rolled_back {
+            self.stop_as_rolled_back();
+        }
+        is_rolled_back
+    }
+
+    pub fn stop_as_rolled_back(&self) {
+        self.rpc.host().machine().halt(ROLLED_BACK);
+    }
+
     /// Stops whichever side was rolled back. If that is this node's, and it has not started, returns where it forked.
     pub(super) async fn heed_forks(&self, greetings: impl Iterator<Item = &Greeting>) -> Option<u64> {
         let (mut rolled_back_at, mut is_other_running) = (None, false);
@@ -133,7 +158,7 @@ impl Contacts {
             return None;
         }
         if rolled_back_at.is_some() && self.view.get().is_some() {
-            self.rpc.host().machine().halt(ROLLED_BACK);
+            self.stop_as_rolled_back();
         }
         if is_other_running {
             tracing::warn!(

@@ -6,6 +6,7 @@ mod churn;
 mod cleaning;
 mod cold_starts;
 mod deposed;
+mod early_backups;
 mod failover;
 mod joining;
 mod later_backups;

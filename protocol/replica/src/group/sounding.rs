@@ -10,7 +10,9 @@
 //! most one above a witness's, since a majority granted its trial, and those had reached the term before. That is
 //! the fence. A witness in that term acknowledges no leader of the past, and the replica votes only in later ones.
 //!
-//! The last row is what lets a cluster start after a power cut with two nodes missing.
+//! The last row is what lets a cluster start after a power cut with two nodes missing. But old disks can also be a majority
+//! of voters that have long been replaced. So a replica also asks those that the map names. It takes nothing on trust while one
+//! of those that it does not know as a voter may yet answer, and a shard's replica not before it knows them.
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::rc::Rc;
@@ -153,6 +155,7 @@ pub async fn keep_sounding(node: Rc<Node>, group: RaftGroup) {
     let (host, is_copy) = (node.host(), node.store.origin == Origin::Copied);
     let (mut pause, mut stuck_since, mut has_warned) = (PAUSE_MIN, host.now(), false);
     let (mut voters, mut heard_at, mut fence) = (BTreeSet::new(), BTreeMap::new(), 0);
+    let mut missed_since = BTreeMap::new();
     while let Some(round) = sound(&node, group, voters, pause > PAUSE_MIN, fence).await {
         let now = host.now();
         voters = round.other_voters();
@@ -166,12 +169,20 @@ pub async fn keep_sounding(node: Rc<Node>, group: RaftGroup) {
             stuck_since = now;
         }
         let stuck = now - stuck_since;
+        let named = named_by_map(&node, group);
+        let is_missed =
+            |it: &ReplicaId| *it != node.me && !voters.contains(it) && !round.replies.contains_key(it);
+        let missed = named.iter().flatten().copied().filter(is_missed);
+        missed_since = missed.map(|it| (it, missed_since.get(&it).copied().unwrap_or(now))).collect();
+        let has_tried_all = named.is_some() && missed_since.values().all(|&at| now - at >= TRUSTED_AFTER);
 
         let proven = round.answers().find(|answer| answer.is_proven).map(|answer| answer.floor);
         // A voter that has since been erased has nothing to add, however long it is waited for.
         let is_unanimous = silent.iter().all(|voter| !is_copy && round.replies.contains_key(voter));
-        let is_trusted =
-            !is_copy && stuck >= TRUSTED_AFTER && !silent.iter().any(|it| heard_at.contains_key(it));
+        let is_trusted = !is_copy
+            && has_tried_all
+            && stuck >= TRUSTED_AFTER
+            && !silent.iter().any(|it| heard_at.contains_key(it));
         let is_witnessed = round.knows_voters() && (is_unanimous || round.is_covered(|it| it.is_fenced));
         if proven.is_some() || is_witnessed || is_trusted {
             node.agenda.push(group, Input::Floor(proven.unwrap_or(round.floor())));
@@ -191,7 +202,15 @@ pub async fn keep_sounding(node: Rc<Node>, group: RaftGroup) {
     }
 }
 
-/// Asks `others`, the voters in this replica's log, and whoever has written to it. `None` if it has been dropped.
+/// `None` until a shard is first steered, which is by a map that is as new as this node's lease. The council has to start
+/// before there is such a map.
+fn named_by_map(node: &Node, group: RaftGroup) -> Option<Vec<ReplicaId>> {
+    let named = node.wanted.borrow().get(&group).map(|wanted| wanted.to_vec());
+    named.or_else(|| (group == RaftGroup::Council).then(Vec::new))
+}
+
+/// Asks `others`, the voters in this replica's log, those that the map names, and whoever has written to it.
+/// `None` if it has been dropped.
 async fn sound(
     node: &Node,
     group: RaftGroup,
@@ -202,6 +221,7 @@ async fn sound(
     others.extend(node.replica(group)?.borrow().probation.callers());
     let own = describe(&node.store.log(group)?.borrow(), node.me);
     others.extend(own.voters.iter().flatten());
+    others.extend(named_by_map(node, group).into_iter().flatten());
     others.remove(&node.me);
     let ask = async |to: ReplicaId| {
         let request = Sound { group, to, insists, fence };

@@ -1,0 +1,44 @@
+# L40: Two machines with early snapshots ran old shards beside the real ones
+
+**Found by** a tester of the operator's tools, with no fault.
+
+## How it showed
+A cluster began with three machines and grew, and one of the three was retired. The other two were later put back from snapshots of their volumes, taken when there were three. All other machines stayed up.
+On real nodes, 9 of 40 files then read as they had been at the snapshots, also on machines that had not been restored. If the retired machine was the founder, the two showed all 40 files old, and five of the real shards had no manager.
+
+## The cause
+The two held most of the seats and replicas of their time, and knew of nobody else. So they vouched for each other, and after 12 s each replica [took that bare majority on trust](../old-disks.md), as it must after a power cut.
+- **With the founder among them,** the chair's hello to it led both to the real council and its map. But their shards still asked only the voters in their own old logs, and elected managers.
+- **Without the founder,** nobody called them. They formed a council of their own, which never asks around while it works. Once the real leaders wrote to their replicas, the old leaders dismissed real ones.
+
+## The fix
+| Change | Where |
+|---|---|
+| A replica on probation also asks those that the map names. It trusts no bare majority while one of them that it does not know as a voter has been silent for less than 12 s. A shard's replica first waits for the map of its node's lease. | `replica/src/group/sounding.rs` |
+| The chair says hello to the first four members that have no lease, and not to the founder alone. | `council/src/renewal.rs` |
+| A node with a lease that hears of a later council in such a hello asks around, and so stops if its own is a fork. | `council/src/contacts/forks.rs` |
+| A node stops if its replica of the council is overwritten with a history that its own map has forked from. That map used to be replaced, which hid the fork. | `council/src/membership.rs` |
+| A new chair whose map is later than its council's state stops, once a commit has proved that it was not merely deposed. It used to make the real seats its learners. | `council/src/chair/mod.rs` |
+
+The first change alone cured only the case with the founder. The last was found by moving the moment at which the network returns in steps of 15 ms: 7 runs of 120 left a restored node that neither started nor stopped, and with it none did.
+The chair does not call all members that are down, because hundreds of machines can be off, and each datagram to one of them waits in the kernel for an answer to ARP.
+
+## The tests
+`protocol/node/tests/simulated/early_backups.rs`, and `operations/early_snapshots.py` on real nodes, with and without the founder. Both forms of the script show the bug without the fix, and neither does with it.
+They are marked `race` all the same, because an overloaded host can keep the nodes apart for 12 s.
+No test fails without the fourth change alone, since the others leave it less than a second in which to matter.
+
+Of 390 new seeds of the simulator, 150 of them with `--disaster`, 388 passed. The other two fail in the same way without the fix: 959013 with `--disaster --retire` ends `degraded` for a drained machine,
+and in 957007 with `--zones 3` the last audit never ends. The real cases of L17, L18 and L34 kept their marks.
+
+## What is left
+- If the two cannot reach the others for 12 s, they form a council, and give old answers until they can ([L18](L18-the-council-is-gone.md)). Nothing tells that from a power cut.
+- Letters between replicas carry no lineage. If a real leader writes to such a fork between the return of the network and the next hello, the old leader can still dismiss real replicas, and their shard is lost.
+  With the network returning in steps of 0.1 s round the moment at which the duties of the two are moved, 2 runs of 40 ended with files out of reach. None of 110 at other moments did. The test is expected to fail.
+  The cure would be a mark of the lineage on each letter or connection, which changes the wire format. It was not tried.
+- By the code, old disks are not called while four members that joined before them are down. The first three members are always called.
+
+## The cost (reasoned)
+- The chair sends up to four more datagrams in each round of renewals.
+- After a power cut, a shard that has only a bare majority waits until those nodes have leases. It waits up to 12 s more if the map names a replica that is down and is not yet a voter.
+- No format has changed.
