@@ -233,6 +233,7 @@ class Faults:
     def __init__(self, c):
         self.c, self.members, self.running, self.undo, self.counts = c, set(), set(), {}, collections.Counter()
         self.rotten, self.failed = set(), set()  # these may stop by themselves
+        self.is_retiring = False
 
     def new_disk(self, i):
         run("umount", "-l", self.c.disk(i))
@@ -344,7 +345,9 @@ class Faults:
 
     def settle(self):
         began = now()
-        is_whole = lambda it: it["health"] in ("ok", "settling") and it["nodes_up"] == len(self.members)
+        # While one of five is drained, status rightly says that two cannot be spared (B14).
+        is_only_short = lambda it: self.is_retiring and len(self.members) == 5 and it["health"] == "degraded" and [each.split(",")[0] for each in it["concerns"]] == ["only 4 serving machines are up"]
+        is_whole = lambda it: (it["health"] in ("ok", "settling") or is_only_short(it)) and it["nodes_up"] == len(self.members)
         if not self.until(lambda: all(life[i] % 2 for i in self.members) and is_whole(self.status()) and (time.sleep(1) or is_whole(self.status()))):
             raise TimeoutError(f"the cluster did not heal: {list(life[:MOST])} {self.status()} {self.ask('nodes')}")
         say(f"healed in {now() - began:.0f} s; {len(self.members)} nodes, {(it := self.status())['used_bytes'] / it.get('capacity_bytes', 1):.0%} full")
@@ -378,6 +381,7 @@ class Faults:
         elif what == "retire":
             name = "n%d" % max(it["id"] for it in json.loads(self.ask("nodes", "--json")[1]) if it["name"] == f"node-{i}")
             self.ask("drain", name, limit=0.5)
+            self.is_retiring = True
         if rng.random() < 0.35:
             self.counts["blackout"] += 1
             rng.random() < 0.5 and self.blow(3)
@@ -396,6 +400,7 @@ class Faults:
                 say("forget:", self.ask("forget", name))
             else:
                 self.ask("drain", "--cancel", name)
+            self.is_retiring = False
             self.settle()
 
 
