@@ -1081,3 +1081,8 @@ Verdict: sound. Each needs the option or its code. The drills and the differenti
 - B14: as that verdict asks, he now cancels only the drain that he had ordered himself, and only if that advice is the sole concern of status, apart from its note of an accepted loss.
   **Verdict:** by reading, it does both things that were asked, and files are judged and `ok` is demanded as before, so a stuck repair that status reports or a drain of another node fails again; but it is not quite as strict as before the fix for B14.
   In the runs where he cancels, he still does not check that a backup held the drain, so his own drain could wrongly return and pass (as it could before that fix), and the files are then judged and the power is cut with that node serving, where it used to stay drained.
+- L38, L39, W36, W38 and B15 came with new Rust tests, and L13, L41 and W37 with one new script each.
+  **Verdict:** by reading their six commits, no existing test, case, mark or shared helper was changed. The three scripts are marked `race`, so only an exception in three tries of three fails the build.
+  Those of L13 and W37 turn a failed call into "not set up". That of L41 would raise if a job or a read failed, but it takes no lock and injects no fault, so its calls wait on a slow host, and a hang is only "not shown".
+  Each was run three times with debug programs, all three at once on two cores beside 24 spinning loops. Each showed its bug every time, raised nothing, and took at most 10 s of processor.
+  None is likely to fail the build by chance. L41's monitor spins for as long as its case runs, so a case that hung would keep a core busy for 400 s.

@@ -12,3 +12,5 @@ both commands would fail and throw their walk away, at every run. A cluster of 6
 **Test.** `the_records_of_a_large_loss_are_all_read_in_requests_that_a_node_takes` in `machine/larkfs/src/commands/check.rs` plays 2,400 shards against the node's limit, and fails without the fix.
 
 **Cost** (reasoned). Up to ten requests to the local node for each page of 2,400 shards, where there was one. No format changes.
+
+**Tries to break the fix.** Another tester read it, and found no way to lose or repeat a bookmark. After real losses of 232 and 286 files among 64 shards, `accept-loss` named them all. No real run had over 256 bookmarks.

@@ -15,3 +15,10 @@ That covers `fsck`, `accept-loss` and `where`. `drain` and `forget` put none of 
 
 **Cost.** `fsck` and `accept-loss` put an empty entry in a shard's log for each name that they check, and `where` puts one. Those of one page are synced together.
 With debug programs on a busy host, `fsck` of 5,010 names took 0.56 to 0.67 s, where it took 0.29 to 0.53 s. A shard that cannot commit within 4 s now counts as not answering these commands. No format changes.
+
+## Tries to break the fix
+Another tester found nothing, on real nodes.
+- In nine turns on ten nodes, a manager was cut off from three or four of its replicas, and sometimes from the artist too. Scenes were saved and moved, and `fsck` or `accept-loss --yes` ran on that manager or on a third machine.
+  No name was called dangling or lost, and all 90 scenes were whole afterwards. On the machine that was cut off, `fsck` called sound files `unavailable`, after up to 21 s. This load was not run without the fix.
+- The barriers need no room. Ten runs of `fsck` over 10,000 names passed while other files filled every disk, five of them with the metadata full too. Files could still be deleted.
+- Three machines ran `fsck` over 24,000 names 70 times on busy cores, beside saves, renames and locks, and for half of the time three links carried only 10 Mbit/s. Every run said that all was safe, no lock was lost, and no save took over 1.3 s.

@@ -24,3 +24,14 @@ The other two show that crossed waits end, and that a debt is settled in the bac
 That takes one more commit for each such file, and lasts until a lease ends if a machine that maps the file has just died. In the tester's script, the unlock took 0.4 to 0.7 s in a development build, against 0.2 s before in a release build. No format changes.
 
 **What is left.** `munmap` and `exit` themselves still wait only 200 ms for other machines' pages. That is part of W2, and does not affect programs that take a lock.
+
+## Tries to break the fix
+Another tester found nothing, on five to eight real nodes.
+- One handover, with the count in the last of 4,000 slow pages, under `flock` and under `fcntl` locks of a process and of a descriptor. The holder unlocked, downgraded, unmapped, closed, unlinked, exited, was killed,
+  called `exec`, mapped the file again, or had a child store. The next holder read an old page in 27 tries of 30 before the fix, and in none after it.
+  Nor did it in nine tries in which the manager was killed or paused, or the holder's node was stopped, just after `munmap`.
+- The next holder's link was so slow that its drop took up to 16 s, and in four tries the last holder's node was killed. None of twelve tries gave an old page.
+- Six programs on three machines raised two counts with a mixture of such endings. Before the fix, 55 increments of 213 were lost. After it none of 285 was, and none of 372 while the manager was killed, paused and cut off.
+  No unlock took over 4.6 s. After the fix for H23, none of 147 was lost either. With the holders' own machines paused and cut off, lost locks gave `EIO` and no confirmed increment was lost, but that run's layout did not show the bug before the fix either.
+
+By reading only: while a debt's shard has no majority, every unlock on that machine waits for it, whatever file it is of.

@@ -18,3 +18,9 @@ The tester's script, run again on real nodes, showed one version in all three tu
 
 ## What is left
 A read that meets lost bytes is not fetched beforehand. So, like the others that W12 lists, it can show two versions if the file is overwritten meanwhile. No test shows that form.
+
+## Tries to break the fix
+Another tester found that it had caused [W43](W43-waiting-reads-took-the-room-of-others.md), and also met the older [H30](H30-a-long-read-crawls-after-a-pause.md). The rest held, on real nodes:
+- Five machines made 1,179 reads of 24 MiB beside writers, while managers were cut off wholly or in part, and three nodes at a time were paused. None showed two versions. Nor did any of 964 after the fix for W43. This load was not run without the fix.
+- A read that waited for three stopped machines took almost no processor time, and could be killed at once. Another gave the right bytes within a second of their start.
+- Reads of 60 MiB over links of 30 to 100 Mbit/s took as long as before. A long read that began at lost bytes, or reached them, gave `EIO` in a quarter of a second.

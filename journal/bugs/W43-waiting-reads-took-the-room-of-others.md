@@ -12,3 +12,6 @@ Of 48 such reads, 43 had the new last mebibyte with the old first. Before the fi
 **Test.** `reads_that_wait_for_stores_which_are_off_leave_room_for_a_read_of_another_file` fails without the fix.
 
 **Cost** (reasoned). A read that has waited fetches everything again, and may find no room then, like any new one (W12).
+
+**Tries to break the fix.** Its finder ran a smaller form of the case on nine real nodes. Before the fix, 48 reads of 51 showed two versions, and after it none of 90.
+Reads of 60 MiB over a slow link still ended when one store was paused. With three paused they can crawl, as they did before both fixes ([H30](H30-a-long-read-crawls-after-a-pause.md)).
