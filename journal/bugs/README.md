@@ -51,6 +51,7 @@ The *first audit of the code* is the [hostile reading of `d214d2e`](../open-bugs
 - [L44](L44-a-kill-dropped-a-live-programs-stores.md): Killing one program dropped a live program's stores.
 - [L46](L46-a-loss-is-accepted-for-a-machine-that-is-off.md): `accept-loss` accepts files whose machine is only off, and `forget` then gives up their last copies.
 - [L47](L47-linked-names-do-not-come-back.md): A name that was made by `link` does not come back with its shard.
+- [L50](L50-gone-named-two-machines.md): `--gone` gave up a machine that was not meant.
 
 ## Security
 - [S1](S1-permissions-checked-too-early.md): A permission was checked before its change, and not in it.

@@ -93,6 +93,6 @@ Shadow stacks and two mounts were only reasoned about: the code has no `call` or
 - **A call that begins in the microseconds in which its tracer ends,** or at any hold's end under a `seccomp` filter, which would see the step back as a call. Not tried.
 - **A node that dies.** Its guard must end before the service can start the next node, so a write that is still waiting a second later is short.
 - **32-bit programs, other processors, `sendfile` to a socket, `sendmmsg`, and `recvmsg` with control data.** Not tried.
-- **The first process of a container** (`programs/first_process_of_a_container.py`, found by a tester of the clients). It was held in `getcwd` while its node was paused, was sent `SIGHUP`, and got `ENOSYS`. With no signal, or one before the pause, the call worked.
-  The tracer takes a signal with no handler for fatal, and skips the call so that the program can die (`judge` in `hold/tracer.rs`). But Linux discards such a signal for the first process of a namespace, which runs on.
-  By the code, one that is stopped for its mappings runs on too, until its next call. Two tries to make it load old bytes showed nothing. `has_fatal_signal` could look at `NSpid`. Not tried.
+- **The first process of a container, fixed** (`programs/first_process_of_a_container.py`, found by a tester of the clients). It was held in `getcwd` while its node was paused, was sent `SIGHUP`, and got `ENOSYS`. With no signal, or one before the pause, the call worked.
+  The tracer took a signal with no handler for fatal, and skipped the call so that the program could die (`judge` in `hold/tracer.rs`). But Linux discards such a signal for the first process of a namespace, which runs on.
+  `has_fatal_signal` now counts only `SIGKILL` for such a process. The script fails without that. No cost is known.

@@ -200,7 +200,10 @@ pub(crate) fn may_have_signal(thread: u32) -> bool {
 pub(crate) fn has_fatal_signal(thread: u32) -> bool {
     let status = read(thread, "status").unwrap_or_default();
     let any_of = |labels: &[&str]| labels.iter().fold(0, |all, label| all | signals(&status, label));
-    any_of(&["SigPnd:", "ShdPnd:"]) & !any_of(&["SigBlk:", "SigCgt:", "SigIgn:"]) & !HARMLESS_SIGNAL_BITS != 0
+    // Linux discards any other signal for which the first process of a namespace has no handler.
+    let is_first = status.lines().any(|line| line.starts_with("NStgid:") && line.ends_with("\t1"));
+    let fatal = if is_first { KILL_BIT } else { !HARMLESS_SIGNAL_BITS };
+    any_of(&["SigPnd:", "ShdPnd:"]) & !any_of(&["SigBlk:", "SigCgt:", "SigIgn:"]) & fatal != 0
 }
 
 /// Whether a signal is ending the thread's process, which therefore cannot give status 0. False if we cannot tell.

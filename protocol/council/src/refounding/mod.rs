@@ -69,6 +69,8 @@ pub enum RefoundError {
     Unknown(String),
     #[error("{0} is up, so it is not gone")]
     NotGone(String),
+    #[error("{0} is the id of one node and the name of another: give its address instead")]
+    Ambiguous(String),
     #[error("these nodes do not answer: {}. Start them, or name them with --gone", .0.join(", "))]
     Awaited(Vec<String>),
     #[error(
