@@ -86,6 +86,7 @@ The fixes for W26 and W28 have no known cost.
 - If a file is closed while stores to it wait for room, the next unlock of each program that may have mapped it gives `EIO`, even if they are saved in the end. After an `exit`, that is every lock on the machine ([L30](bugs/L30-an-unlock-hid-dropped-changes.md)).
 - After a restore or a move of its directory, a node reads its whole store once, and status is `degraded` for that long ([L35](bugs/L35-a-torn-backup-was-believed.md)).
 - `fsck`, `accept-loss` and `where` take an empty commit for each name, and fail for a shard that cannot commit. With debug programs, `fsck` took up to twice as long ([L38](bugs/L38-a-deposed-manager-cost-sound-names.md)).
+- `accept-loss --yes` does not accept a loss while a machine is off that has or had a part of its stripe group. Status stays `unavailable` or `lost`, and `forget` refuses, until that machine is back or is named with `--gone` ([L46](bugs/L46-files-were-given-up-while-their-machine-was-off.md)).
 - A clean stop, and so a shutdown, lasts as long as its writes take to save, up to about ten minutes. It used to give them up after 20 s ([L36](bugs/L36-a-clean-stop-gave-up-early.md)).
 - An unlock waits for other machines to drop their pages of each file whose stores its machine has just saved for a mapping with a closed descriptor, whoever made them. That takes one more commit for each ([L39](bugs/L39-an-unlock-outran-other-mappings.md)).
 - The chair sends up to four datagrams in each round of renewals to members that are down. After a power cut, a shard that has only a bare majority waits for its node's lease, and up to 12 s more if the map names a new replica that is down ([L40](bugs/L40-early-snapshots-ran-old-shards.md)).

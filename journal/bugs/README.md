@@ -49,7 +49,7 @@ The *first audit of the code* is the [hostile reading of `d214d2e`](../open-bugs
 - [L40](L40-early-snapshots-ran-old-shards.md): Two machines with snapshots of the cluster's first days ran old shards beside the real ones, and files reverted.
 - [L41](L41-an-exit-that-is-looked-at-does-not-wait.md): A program that is being looked at through `/proc` can exit before its stores are saved.
 - [L44](L44-a-kill-dropped-a-live-programs-stores.md): Killing one program dropped a live program's stores.
-- [L46](L46-a-loss-is-accepted-for-a-machine-that-is-off.md): `accept-loss` accepts files whose machine is only off, and `forget` then gives up their last copies.
+- [L46](L46-files-were-given-up-while-their-machine-was-off.md): `accept-loss` gave up files whose machine was only off, and `forget` then gave up their last copies.
 - [L47](L47-linked-names-do-not-come-back.md): A name that was made by `link` does not come back with its shard.
 - [L50](L50-gone-named-two-machines.md): `--gone` gave up a machine that was not meant.
 

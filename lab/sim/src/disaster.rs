@@ -225,7 +225,7 @@ fn node_at(studio: &Studio, index: usize) -> Option<Node> {
 }
 
 /// The names of the machines that are off for good.
-fn gone(studio: &Studio) -> Vec<String> {
+pub(crate) fn gone(studio: &Studio) -> Vec<String> {
     let is_gone =
         |&index: &usize| matches!(studio.stations[index].state, State::Down { until: Duration::MAX });
     (0..studio.stations.len()).filter(is_gone).map(|index| format!("c{index}")).collect()

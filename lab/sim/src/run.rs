@@ -13,6 +13,7 @@ use larkfs_world::DiskImage;
 use larkfs_world::TURN_MAX;
 
 use crate::Scenario;
+use crate::disaster::gone;
 use crate::heavy::HeavyRun;
 use crate::nemesis::{Nemesis, lose_power};
 use crate::studio::{SCRUB_PERIOD, State, Studio};
@@ -230,14 +231,24 @@ fn accept_loss(studio: &mut Studio) -> Result<(), String> {
     let State::Up { node, .. } = &station.state else {
         unreachable!("it was chosen among those that are up")
     };
-    let (operator, host) = (node.operator().clone(), node.view().host().clone());
+    let (operator, host, gone) = (node.operator().clone(), node.view().host().clone(), gone(studio));
     let _operator_at_work = station.computer.spawn(async move {
         while operator.petition(&Petition::WriteOff(Vec::new())).await.is_err() {
             host.sleep(STATUS_PERIOD).await;
         }
         loop {
             host.sleep(STATUS_PERIOD).await;
-            operator.accept_losses().await;
+            let round = operator.accept_losses().await;
+            // The command then asks for the machines that are down to be started, or named with `--gone`.
+            if round.shards_pending == 0 && !round.is_final() && !gone.is_empty() {
+                let nodes = operator.survey(false).await.nodes.into_iter();
+                let named = Vec::from_iter(
+                    nodes.filter(|it| !it.forgotten && gone.contains(&it.name)).map(|it| it.id),
+                );
+                if !named.is_empty() {
+                    let _or_in_the_next_round = operator.petition(&Petition::WriteOff(named)).await;
+                }
+            }
         }
     });
     wait_for_health(studio, "accepting a loss")?;

@@ -235,9 +235,7 @@ impl Cleaner {
     }
 
     fn may_be_on_absent_node(&self, segment: Segment) -> bool {
-        let map = self.0.view.map();
-        let mut absent = map.members.keys().copied().filter(|&node| map.is_away(node));
-        absent.any(|node| map.group(segment.group).is_none_or(|group| group.may_depend_on(node)))
+        self.0.view.map().may_depend_on_absent_node(segment.group)
     }
 
     async fn readable_origins(&self, manager: &Manager, segment: Segment, spans: Vec<Span>) -> Origins {

@@ -7,8 +7,9 @@ use futures::{StreamExt, stream};
 use larkfs_base::{SegmentId, ShardId};
 use larkfs_host::rpc::{Method, Request, Service};
 use larkfs_manager::Manager;
+use larkfs_map::View;
 use larkfs_meta::Redirect;
-use larkfs_shard::{Fate, LossKind, State};
+use larkfs_shard::{Fate, Loss, LossKind, State};
 use serde::{Deserialize, Serialize};
 
 use crate::{CALLS_AT_ONCE_MAX, Operator};
@@ -49,7 +50,8 @@ impl Request for AcceptLosses {
 }
 
 impl Operator {
-    /// Accepts every loss that is on record now. The files stay, and reads of their lost parts go on failing.
+    /// Accepts every loss that is on record now, except those that a node which is only down may undo.
+    /// The files stay, and reads of their lost parts go on failing.
     pub async fn accept_losses(&self) -> Acceptance {
         let (shards, last_suspicion) = (self.view.map().shards.len(), self.view.map().last_suspicion());
         let ask = async |shard| {
@@ -75,11 +77,15 @@ impl Operator {
     }
 
     pub(crate) fn serve_acceptance(&self) {
-        self.managers.serve(|ask: &AcceptLosses| (ask.shard, ask.complaint), accept);
+        let view = self.view.clone();
+        self.managers.serve(
+            |ask: &AcceptLosses| (ask.shard, ask.complaint),
+            move |manager, ask| accept(view.clone(), manager, ask),
+        );
     }
 }
 
-async fn accept(manager: Rc<Manager>, ask: AcceptLosses) -> Result<Acceptance, Redirect> {
+async fn accept(view: View, manager: Rc<Manager>, ask: AcceptLosses) -> Result<Acceptance, Redirect> {
     // A manager that has been deposed could find no record, and so say that nothing is left to wait for.
     manager.barrier().await?;
     let is_pending =
@@ -87,14 +93,21 @@ async fn accept(manager: Rc<Manager>, ask: AcceptLosses) -> Result<Acceptance, R
     let (mut from, mut segments, mut segments_unsalvaged) = (SegmentId::default(), 0, 0);
     while let page @ [.., last] = &manager.applied(|state| state.losses(from, RECORDS_PER_STEP)).await[..] {
         from = last.segment.id.successor();
-        let unaccepted = || page.iter().filter(|loss| loss.kind != LossKind::Accepted);
-        manager.record(|draft| unaccepted().for_each(|loss| draft.accept_loss(loss.segment.id))).await?;
-        segments += unaccepted().count() as u64;
-        let count_unsalvaged = |state: State<'_>| {
-            let (salvaged, ids) = (manager.salvaged().borrow(), page.iter().map(|loss| loss.segment.id));
-            ids.filter(|id| !salvaged.contains(id) && state.fate(*id) == Fate::Live).count() as u64
+        let is_unsalvaged = |state: State<'_>, loss: &Loss| {
+            !manager.salvaged().borrow().contains(&loss.segment.id)
+                && state.fate(loss.segment.id) == Fate::Live
         };
-        segments_unsalvaged += manager.applied(count_unsalvaged).await;
+        // An accepted loss no longer keeps `forget` from giving up a disk, which may have the last copy.
+        let is_due = |state: State<'_>, loss: &Loss| {
+            loss.kind != LossKind::Accepted
+                && !(is_unsalvaged(state, loss) && view.map().may_depend_on_absent_node(loss.segment.group))
+        };
+        let due: Vec<&Loss> =
+            manager.applied(|state| page.iter().filter(|it| is_due(state, it)).collect()).await;
+        manager.record(|draft| due.iter().for_each(|loss| draft.accept_loss(loss.segment.id))).await?;
+        segments += due.len() as u64;
+        segments_unsalvaged +=
+            manager.applied(|state| page.iter().filter(|it| is_unsalvaged(state, it)).count() as u64).await;
     }
     if segments > 0 {
         tracing::warn!(shard = %ask.shard, segments, "an operator has accepted the loss of data");

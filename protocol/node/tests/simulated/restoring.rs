@@ -566,7 +566,8 @@ fn nor_while_machines_are_off_that_it_may_be_copied_back_from() {
     let (round, checked) = on_first(studio, async move |_| {
         (operator.accept_losses().await, operator.check(Place { dir: Ino::ROOT, after: None }).await.unwrap())
     });
-    assert!(round.shards_pending == 0 && checked.findings.iter().any(|it| it.condition == Condition::Lost));
+    let worst = checked.findings.iter().map(|it| it.condition).max();
+    assert_eq!((round.shards_pending, worst), (0, Some(Condition::Unavailable)));
     assert!(!round.is_final(), "the command would name files that are coming back");
 
     off.iter().for_each(|&index| start(studio, index));
