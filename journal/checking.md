@@ -1086,3 +1086,6 @@ Verdict: sound. Each needs the option or its code. The drills and the differenti
   Those of L13 and W37 turn a failed call into "not set up". That of L41 would raise if a job or a read failed, but it takes no lock and injects no fault, so its calls wait on a slow host, and a hang is only "not shown".
   Each was run three times with debug programs, all three at once on two cores beside 24 spinning loops. Each showed its bug every time, raised nothing, and took at most 10 s of processor.
   None is likely to fail the build by chance. L41's monitor spins for as long as its case runs, so a case that hung would keep a core busy for 400 s.
+- T2: among fewer than six zones, a zone of over two nodes that the simulator's last stage takes down now returns after a minute. Its audit used to demand reads without that zone, which nothing promises.
+  Runs with no zones, with six or more, or with a zone of one or two nodes are as they were. No earlier test was among the others.
+- T2: after a disaster, the simulator's operator also cancels his own drain if it was over before the faults were and a backup has brought it back. He still does so only if that advice is the sole concern of status. No assertion has changed.

@@ -29,7 +29,7 @@ They are marked `race` all the same, because an overloaded host can keep the nod
 No test fails without the fourth change alone, since the others leave it less than a second in which to matter.
 
 Of 390 new seeds of the simulator, 150 of them with `--disaster`, 388 passed. The other two fail in the same way without the fix: 959013 with `--disaster --retire` ends `degraded` for a drained machine,
-and in 957007 with `--zones 3` the last audit never ends. The real cases of L17, L18 and L34 kept their marks.
+and in 957007 with `--zones 3` the last audit never ends. Both were [faults of the simulator](T2-false-alarms-of-the-last-stage.md#two-later-false-alarms). The real cases of L17, L18 and L34 kept their marks.
 
 ## What is left
 - If the two cannot reach the others for 12 s, they form a council, and give old answers until they can ([L18](L18-the-council-is-gone.md)). Nothing tells that from a power cut.

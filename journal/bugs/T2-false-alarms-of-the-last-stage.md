@@ -25,3 +25,15 @@ Some runs last two scrub periods longer.
 Both changes were judged sound ([checking.md](../checking.md#changes-to-tests-since-d214d2e)). Of 60 new seeds with `--stragglers 8000`, none raised a false alarm, and one found a real fault.
 In seed 916000 the comparison of names after a cold start never ended, since each answer that was over 4 s late made it begin again. It now asks for that page again, for as long as the shard has its majority
 and no new doubt has been raised. Test: `names_are_compared_although_some_answers_are_late`.
+
+## Two later false alarms
+Sweeps of new seeds found both. No data was lost in either, and only the simulator has changed.
+
+**Three zones.** With `--zones 3`, the last audit of seeds 957007, 957058 and 957089 never ended. The stage took three of nine nodes down for good, and 12 of the 18 stripe groups had three members among them.
+Parity covers two, and the loss of a zone is promised to be harmless only among six or more. So reads rightly waited. The seeds' own faults had all healed by then.
+Among fewer than six zones, one of over two nodes now returns after a minute, and the audit must then end with the right bytes. It does in all three seeds, on the code on which they had failed.
+Test: `reads_that_wait_for_one_of_three_zones_get_the_right_bytes_when_it_returns`. The other two seeds no longer reach that stage.
+
+**A retirement that came back.** With `--disaster --retire`, seed 959013 ended `degraded`. One of five machines was drained and wiped amid the faults. Then all were restored from backups that had been taken during the drain.
+Status rightly advised to stop that machine or to cancel the drain ([B14](B14-ok-with-one-of-five-drained.md)). The simulator's operator does cancel his own drain on that advice, but he forgot one that was over before the faults were. He now remembers it.
+Test: `a_retirement_that_backups_bring_back_can_be_cancelled`.

@@ -60,7 +60,7 @@ pub(crate) fn stages(studio: &mut Studio, archive: &Rc<Archive>, disaster: Disas
     strike_under_load(studio, &mut nemesis);
     wait_for_rest(studio, "healing")?;
     audit(studio, true)?;
-    let drained = nemesis.drained;
+    let drained = nemesis.drained.or(nemesis.retiree);
     nemesis.finish_retirement(studio)?;
     nemesis.end_drain(studio);
     if studio.random.bool() {
@@ -209,7 +209,7 @@ fn recover(
     Err(format!("the operator could not mend the cluster: {failure}"))
 }
 
-/// A backup can bring back a drain that the operator had cancelled. Status may then ask him to cancel it again.
+/// A backup can bring back a drain that the operator had cancelled or finished. Status may then ask him to cancel it.
 fn advises_only_to_cancel_a_drain(studio: &mut Studio) -> bool {
     let mut concerns = status(studio).map(|it| it.concerns).unwrap_or_default();
     // Status says that beside `ok` too.

@@ -36,6 +36,8 @@ pub(crate) struct Nemesis {
     backups: Vec<DiskImage>,
     pub drained: Option<NodeId>,
     pub retirement: Option<Retirement>,
+    /// The node of that retirement, also once it is over.
+    pub retiree: Option<NodeId>,
     /// The fragments and replicas that were wiped with the retired node's disk.
     pub leftovers: u64,
     /// Whether a disk may hold damage that its node has not met yet.

@@ -34,6 +34,7 @@ impl Nemesis {
         let State::Up { node, .. } = &studio.stations[index].state else { return };
         let node = node.view().me();
         (self.retirement, self.drained) = (Some(Retirement { index, node, answer: None }), Some(node));
+        self.retiree = Some(node);
     }
 
     /// Called at each tick.

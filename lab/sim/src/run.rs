@@ -30,6 +30,10 @@ const OPEN_FILES_KEPT: Duration = Duration::from_secs(600);
 const FULL: f64 = 0.92;
 /// The shortest of the waits after which `fsck` gives up. Where messages are held up for longer, its operator may have to run it again.
 const FSCK_PATIENCE: Duration = Duration::from_secs(2);
+/// With this many zones, users are promised that they can do without one.
+const ZONES_PROMISED: usize = 6;
+/// Long enough for the cluster to give those nodes up, and to rebuild what it can.
+const LARGE_ZONE_ABSENCE: Duration = Duration::from_secs(60);
 const STATUS_PERIOD: Duration = Duration::from_millis(500);
 /// Long enough for the last fragment of the last save to have been stored.
 const SETTLING_TIME: Duration = Duration::from_secs(1);
@@ -296,6 +300,7 @@ pub(crate) fn status(studio: &mut Studio) -> Option<Status> {
 }
 
 /// "Ok" means that any two nodes may go, or a zone, also if the others lose power with them and come back.
+/// One of fewer than six zones may have more of a stripe than parity covers. Reads may wait for it, so it returns.
 fn lose_any_two(studio: &mut Studio) -> Result<(), String> {
     studio.tick_until(SETTLING_TIME, |_| false);
     let mut up = studio.up();
@@ -307,7 +312,9 @@ fn lose_any_two(studio: &mut Studio) -> Result<(), String> {
         doomed => up.iter().partition(|&&index| zone(index) == doomed),
     };
     tracing::info!(?down, is_blackout, "TWO DOWN");
-    down.iter().for_each(|&index| studio.take_down(index, Duration::MAX));
+    let may_stay_down = down.len() <= 2 || studio.scenario.zones >= ZONES_PROMISED;
+    let absence = if may_stay_down { Duration::MAX } else { LARGE_ZONE_ABSENCE };
+    down.iter().for_each(|&index| studio.take_down(index, absence));
     if is_blackout {
         for &index in &up {
             let pause = SETTLING_TIME.mul_f64(3.0 * studio.random.f64());
