@@ -51,6 +51,7 @@ The *first audit of the code* is the [hostile reading of `d214d2e`](../open-bugs
 - [L44](L44-a-kill-dropped-a-live-programs-stores.md): Killing one program dropped a live program's stores.
 - [L46](L46-files-were-given-up-while-their-machine-was-off.md): `accept-loss` gave up files whose machine was only off, and `forget` then gave up their last copies.
 - [L47](L47-linked-names-do-not-come-back.md): A name that was made by `link` does not come back with its shard.
+- [L49](L49-a-write-outlasted-its-close.md): A write that outlasted its `close` landed on a later save.
 - [L50](L50-gone-named-two-machines.md): `--gone` gave up a machine that was not meant.
 
 ## Security
@@ -135,6 +136,7 @@ The *first audit of the code* is the [hostile reading of `d214d2e`](../open-bugs
 - [W40](W40-a-suspended-program-got-eintr.md): A program that was suspended while it waited got `EINTR`.
 - [W41](W41-a-move-unmounts-what-is-below.md): Another machine's move of a directory can unmount what is mounted below it.
 - [W43](W43-waiting-reads-took-the-room-of-others.md): Long reads that waited made those of other files show two versions.
+- [W45](W45-a-failed-walk-passed-for-no-loss.md): `accept-loss` said "no loss" when it could not check the files.
 
 ## Other promises
 - [B1](B1-status-better-than-the-truth.md): Status said better than the truth.

@@ -50,6 +50,14 @@ struct Report {
     concerns: Vec<String>,
 }
 
+impl Report {
+    /// A script takes success to mean that the list of files is whole.
+    fn exit(&self) -> Exit {
+        let is_whole = self.error.is_none() && self.files_unnamed == 0;
+        if is_whole && self.health < Verdict::Unavailable { Exit::Ok } else { Exit::Critical }
+    }
+}
+
 /// The files that cannot be read.
 struct Naming {
     files: Vec<Finding>,
@@ -99,7 +107,6 @@ pub fn run(via: &Via, gone: &[String], is_confirmed: bool) -> Result<Exit> {
         naming = accept_and_name_files(via);
         status = await_verdict(via)?;
     }
-    let exit = if is_harmed(&status) || unnamed(&naming) > 0 { Exit::Critical } else { Exit::Ok };
     let report = Report {
         accepted,
         council: None,
@@ -113,7 +120,7 @@ pub fn run(via: &Via, gone: &[String], is_confirmed: bool) -> Result<Exit> {
         concerns: status.concerns,
     };
     via.print(&report, describe)?;
-    Ok(exit)
+    Ok(report.exit())
 }
 
 /// The files can be named only once the new council works.
@@ -138,7 +145,7 @@ fn refound(via: &Via, refounding: Refounding, accepted: bool) -> Result<Exit> {
         concerns,
     };
     via.print(&report, describe)?;
-    Ok(if health >= Verdict::Unavailable || report.files_unnamed > 0 { Exit::Critical } else { Exit::Ok })
+    Ok(report.exit())
 }
 
 fn unnamed(naming: &Result<Naming>) -> u64 {
@@ -291,6 +298,9 @@ fn describe(report: &Report) -> String {
         (false, false) if report.files.iter().any(|file| file.condition == Condition::Dangling) => {
             "nothing was changed. Run this again with --yes to remove the names that lead nowhere"
         }
+        (false, false) if report.error.is_some() => {
+            "nothing was changed, and it is not known whether any file is lost. Run this again once status says ok"
+        }
         (false, false) => "there is no loss to accept",
         (false, true) => {
             "nothing was changed. If a missing disk still exists, start its node, and its data comes back.\n\
@@ -326,6 +336,26 @@ mod tests {
         assert!(waits_on(Verdict::Degraded, false, ACCEPTING_TIME_MAX).is_err());
         assert!(waits_on(Verdict::Degraded, true, ACCEPTING_TIME_MAX).unwrap());
         assert!(!waits_on(Verdict::Unavailable, true, SHARDS_WAIT_MAX).unwrap());
+    }
+
+    #[test]
+    fn a_run_that_could_not_check_the_files_does_not_pass_for_one_that_found_no_loss() {
+        for accepted in [false, true] {
+            let report = Report {
+                accepted,
+                council: None,
+                nodes: Vec::new(),
+                files_may_come_back: false,
+                files_unnamed: 0,
+                files: Vec::new(),
+                mended: Mendings::default(),
+                error: Some("cannot name the files".into()),
+                health: Verdict::Degraded,
+                concerns: Vec::new(),
+            };
+            assert!(matches!(report.exit(), Exit::Critical));
+            assert!(!describe(&report).contains("no loss"));
+        }
     }
 
     /// Whatever status says by the time at which the report is made.

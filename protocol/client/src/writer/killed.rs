@@ -83,8 +83,12 @@ impl Writer {
             has_stores |= batch.stores().is_some();
         }
         let has_dying_mapper = has_stores && self.session.has_dying_mapper(file);
-        let is_left =
-            |it: &Batch| it.is_forsaken || it.killed.is_some() || has_dying_mapper && it.stores().is_some();
+        // A write can outlast the `close` that another thread makes meanwhile. Nothing then keeps its program from ending.
+        let is_left = |it: &Batch| {
+            let has_no_program =
+                if it.stores().is_some() { has_dying_mapper } else { it.is_closed(&file.handles.borrow()) };
+            it.is_forsaken || it.killed.is_some() || has_no_program
+        };
         if !has_dying_mapper && !file.buffer.borrow().batches.iter().any(is_left) {
             return;
         }

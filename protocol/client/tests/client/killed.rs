@@ -105,6 +105,25 @@ fn assert_is_published(world: &World, ws: &Workstation, ino: Ino) {
     assert_eq!(ws.run(async |fs| fs.rename(Ino::ROOT, b"frame", Ino::ROOT, b"done", true).await), Ok(()));
 }
 
+/// One thread has closed the descriptor while another was writing through it, so no `close` follows that write.
+#[test]
+fn a_write_that_outlasts_its_close_does_not_land_on_a_second_run() {
+    for (seed, access) in [(1, Access::Truncate), (2, Access::Write)] {
+        let (world, ws) = cluster(seed, 5);
+        let ino = ws[0].save(Ino::ROOT, "frame", Bytes::new());
+        let handle = ws[4].open(ino, Access::Write);
+        ws[4].computer.set_link_rate(Some(100_000_000));
+        ws[4].run(async move |fs| {
+            fs.by(JOB).flush(handle, None).await.unwrap();
+            fs.by(JOB).write(handle, Place::At(0), noise(seed, 4 * MIB)).await.unwrap();
+            fs.release(handle);
+        });
+        world.run_for(Duration::from_millis(50));
+        run_again(&world, &ws[1], ino, access);
+        assert_is_published(&world, &ws[1], ino);
+    }
+}
+
 #[test]
 fn a_second_run_is_not_blamed_for_the_writes_that_a_slow_link_has_cost_the_first() {
     for (seed, access) in [(7, Access::Truncate), (8, Access::Write)] {

@@ -1,0 +1,22 @@
+# L49: a write that outlasted its `close` landed on a later save
+
+**Found by** a tester of the fix for L44. The bug is older than that fix.
+
+**How it showed.** One thread of a job closed its only descriptor while another was in a `pwrite` of 48 MiB through it. The write succeeded, and the job exited with 0, or was killed.
+Another machine then opened the file, overwrote a part and called `fsync`. The job's bytes replaced that save, five times of five, with no other fault.
+
+**Cause.** The node saves at `close`, which came before most of the write's requests. Afterwards Linux sends only a release, for which it does not wait.
+When the other machine opened the file, the node took the buffered writes for a live program's, and so did not hold that `open` up.
+
+**Fix.** Writes whose handle has been released now count as a killed program's leavings do: another machine's `open` for writing waits until they are saved or dropped (`save_or_drop_leftovers` in `client/src/writer/killed.rs`).
+
+**Test.** `a_write_that_outlasts_its_close_does_not_land_on_a_second_run` fails without the fix. On real nodes, `programs/write_outlasts_its_close.py` went from five of five to none, after an exit and after a kill.
+With small writes and a pause of a second, the tester had 5 landings in 1,632 tries before, and none in 2,580 with the same change.
+
+**Cost** (reasoned). That `open` waits for the save.
+
+## What is left
+The program still ends before such a write is saved, which the script shows with `exits read`. No request tells the node that a `close` was the last, so it would have to save every write that follows any `close` of its handle before answering it.
+That would slow down every shell script that redirects its output, and was not tried.
+
+By reading, the write can also still land on a later save if the other machine opens the file in the instant before the release arrives, or had it open already, or if a mapping keeps the handle.
