@@ -3,6 +3,42 @@
 [lab/outside](../lab/outside/README.md) records what clients send and get back while real nodes fail under load, and judges the record against [a fixed list of promises](../docs/promise-list.md).
 It allows none of the documents' exceptions. Whoever runs it has written none of the code that it checks. Add a section for each check, the newest first.
 
+## The ninth check: c790591
+It ran all the tools of `lab/outside` with a release build, on Linux 7.3. 20 recorded runs on 5 to 14 nodes made 1.3 million calls under 118 faults. `aimed.py` made over 180 more faults, and `churn.py` 9,300 operations.
+Three to five clusters ran at once, on four cores of a host with a load of 70 to 950. Seeds were 90001 to 90107. `storm rollback` (90006) gave 860 violations, as it must.
+An earlier check, of ffe1b1f, made 1.8 million calls under 128 faults: no random run lost data, its aimed cases found L38, W36 and H26, and the details were not kept.
+
+**No run showed lost data or a wrong byte, and none showed a new bug.** "Held" means what it does in the second check. The scripts of the open bugs were not run, so the promises that the README's known issues break stay broken.
+
+| Id | Verdict | Evidence |
+|---|---|---|
+| U1 to U5, U8, U10, D1 to D17, D25, D26, D42 | Held | Last reads with two down; power cuts; over 14,000 appends; 30 ways to save; `mappings`, `readers`, `long_reads`, `lengthenings`, `holes`, `reruns`, `late_stores` and `farm` |
+| U9, D22, D54, D65 | Held | 13 returns of old disks among 14 nodes; 18 kinds of damage; `churn.py` |
+| U6, U11 | Held, lightly. B6 is open | With links of 50 Mbit/s, 4 and 8 nodes carried 41 and 53 MB/s, which is far less than in proportion. A cut cost 3.9% and 10.4% |
+| U7, D46, D48, D49, D51 | Held here, but see the later round below | The longest wait after one fault was 3.8 s |
+| U12, D47 | **In doubt** | `gale brim` 90008 gave 75 `ENOSPC`; see below. `storm hot` and `cleaner` held |
+| D27 to D41 | Held | Over 11,000 changes of names and 12,000 increments; `handoffs`, `waiters`, `databases` and `snapshots`; six removed files after a pause of 570 s |
+| D43, D45 | **Broken: B9** | 18 refusals of files that an absent writer had synced and had mapped (`hail away` 90004). 15,960 calls matched a local directory |
+| D53, D56, D64 | Held, but for B14 | `churn.py`, `storm admin`, `squall operator`, and 108,000 calls of `tangle.py` |
+| D18 to D21, D23, D44, D50, D52, D55, D57 to D60, D63, D66 to D69 | Held, lightly | All of `spot.py`; `replay`, `restore` and `small_print`; the schedules `callers`, `keys`, `clocks` and `overfill` |
+| D62 | Held, in half | No request was made to crash its manager |
+| D24, D61 | Not checked | `--cached-reads` is gone, and `packaging/test` was not run |
+
+**The `ENOSPC` is probably right.** It began at the end of a cut, on disks that were 92% full, as in the sixth check. Four more runs sampled `df` and the files' sizes. Six of the seven nodes hold 448 MiB, and this load keeps about 400 MiB in files,
+beside metadata and deleted files that are still open. Three runs gave no `ENOSPC`, with up to 420 MiB in files while a node was down. One with `--fill 0.56` did, with 433 MiB and nothing free in `df`. The run that first failed was not sampled.
+
+**Put down to the check or the design.**
+- That last run reported a lost write and two stalls. The write's `fsync` and `close` had given `ENOSPC`, and the judge wrongly expected a later clean stop to save it. The stalls were on a full cluster (B5), and one was on the node that was cut off.
+- In `storm damage` a node refused to start, since both records of its `identity` had been damaged within seconds, before a scrub. In `squall operator` the forgotten node stopped, as it should.
+- `churn.py` 90030 waited in vain for `ok` while one of five nodes was drained (B14). It now accepts that verdict, if it has itself ordered a drain and status has no other concern.
+
+**The cuts of `aimed.py` and `churn.py` were partial in all earlier checks.** On loopback, the connections that a node opens come from 127.0.0.1, so rules by address missed them: a node that was "cut off" sent 43 MB in the cut's first second.
+With `addressed.py` it sent nothing, and this check used that. Three of its runs also cut single paths, one direction, only TCP or UDP, or 40% of packets, and all held. The recorded runs were never affected, since their nodes have namespaces of their own.
+`kernel/moved_victim.py` and `kernel/old_paths.py` in `lab/bugs/scripts` still make the partial cut.
+
+**A later round,** with a build that had the fixes for H9 and H24, made 359,000 calls under 21 faults, beside `churn.py` and six cases of `aimed.py`. No data was lost or wrong. B9 showed again, and one `EIO` from `fsync` is taken for the late report of a lost lock's writes.
+In `hail away` 90102, at a load of 770, one `rename` on a healthy node took 8.8 s across another node's kill, which breaks U7 and D46 and was not traced. Three more runs of that build and three of c790591, side by side, had no wait over 3.2 s after one fault.
+
 ## The eighth check: 561b9b5
 It ran `storm`, `gale`, `squall`, `hail`, `rates`, `tangle.py`, `spot.py`, `aimed.py` and the new `churn.py` from `lab/outside`. The program was a release build, on Linux 7.3.
 17 recorded runs on 5 to 14 nodes made 1.5 million calls under 101 faults. Up to five clusters ran at once, on six cores of a host with a load of 40 to 160. Seeds were 70001 to 70110.
