@@ -1089,3 +1089,8 @@ Verdict: sound. Each needs the option or its code. The drills and the differenti
 - T2: among fewer than six zones, a zone of over two nodes that the simulator's last stage takes down now returns after a minute. Its audit used to demand reads without that zone, which nothing promises.
   Runs with no zones, with six or more, or with a zone of one or two nodes are as they were. No earlier test was among the others.
 - T2: after a disaster, the simulator's operator also cancels his own drain if it was over before the faults were and a backup has brought it back. He still does so only if that advice is the sole concern of status. No assertion has changed.
+- The cuts of `lab/outside/churn.py` and `aimed.py`: each node now runs in a group of its own, by which the firewall gives its connections its own address as their source (`addressed.py`).
+  **Verdict:** sound, and stricter. No seed, limit or judgement has changed, and other scripts start their nodes as before. On five real nodes, all connections used to come from 127.0.0.1, and 333 packets from there passed a cut.
+  Now none comes from there, and the rules go with the cluster. So before this change a cut let the victim's own connections through, and the one-way cut of some peers in `churn.py` missed those that the peers had opened. The reviewer did not run the two scripts themselves.
+- H9: after a failure, `scripts/test` repeats the names of the failed tests, and the first lines about each failed case, at the end of its output.
+  **Verdict:** as strict. It only prints, and only once a failure is certain. That part was run on made-up logs, with and without lines to repeat, and exited with 1 both times.

@@ -25,3 +25,9 @@ That script is not in the repository, since it judges by the clock, which a busy
 
 ## Cost
 Reasoned, not measured: a waiting call keeps up to about 300 small requests open for each writer. No more of them are sent than before. No format changes.
+
+## Tries to break the fix
+A tester used five real nodes, with a steady writer behind a link of 300 Mbit/s. Each case ran once, and found nothing.
+- An `fsync` ended in 5.6 s, a `rename` by a machine that could not reach the writer in 5.5 s, and a `rename` of the directory across a pause of 1 s in 8.7 s. The writer's node was then killed, and every earlier byte had been saved.
+- If that node was killed, restarted, cut off or paused for 6 s while the call waited, the call gave `EIO` within 3 s of the fault.
+- Several such calls on one machine seem to take turns, as Linux locks a file for an `fsync`: four at once took 22 s, and a hundred had not all ended after a minute.

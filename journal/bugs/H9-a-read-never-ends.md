@@ -45,3 +45,9 @@ A new manager knows nothing of a scan, which then begins again. So a read does n
 That was seen at a host load of over 600. `a_slow_read_of_a_busy_file_ends_although_its_manager_keeps_changing` shows it.
 
 To shorten the scan, a turn was lengthened for as long as its reader kept asking. On a starved host the read then took from 25 to over 60 s, against 34 to 60 s, and saves waited longer, so that was not kept.
+
+## Tries to break the fix for the cleaner
+A tester had two real nodes rewrite a table of 1,000 KiB while the cleaner ran, and three others read it, with links down to 4 Mbit/s. Each read had to show exactly a prefix of each writer's writes, and all that had been saved before it.
+All 440 reads did, 145 of them amid pauses, cuts and kills. Only 22 fetches failed, so the new path ran about that often. The longest read took 38 s, and the longest save 5.2 s, both beside the slowest links.
+
+With every copy of a part of such a table damaged, the read gave `EIO` after 3.7 s. With that part's stores paused, it waited and ended 1.5 s after their return, and no save took over 0.6 s. Each ran once. No truncation or punch was tried.

@@ -14,3 +14,7 @@ Those could only be a live program's newer stores. Another machine's next save t
 The case is marked `race` under L23, and so does not fail the build if this bug comes back. On a starved host saving can stand still for five seconds, and the same `EIO` is then that open bug.
 
 **Cost.** None is known.
+
+**Tries to break the fix.** On five real nodes, a tester killed jobs while their node was paused or cut off, or a majority was paused, for 0.7 to 7 s. They had been writing or storing, some were in `close` or `fsync`, and some had a live mapper beside them.
+Once each had ended, another machine saved its file again in place. In eleven of twelve shapes, nothing landed on any of 946 such saves.
+In the twelfth, one thread closed the descriptor while another was writing, and the write sometimes landed. That also happened without this fix, and is [L49](L49-a-write-outlasted-its-close.md).

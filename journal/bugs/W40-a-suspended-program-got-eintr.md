@@ -12,3 +12,6 @@ and the shell's `[ -e file ]` said that a saved file was absent. None of them ha
 **Test.** `programs/suspended_while_waiting.py` fails without the fix.
 
 **Cost.** A waiting program is suspended only once its call has ended, as it always was in the first ten seconds. It can still be killed.
+
+**Tries to break the fix.** On real nodes, a tester sent 19 combinations of signals to programs, with and without threads, that had waited for 12 s. No program without a handler got `EINTR`, where two did before the fix.
+Each handled signal still ended the wait, and `SIGKILL`, `SIGQUIT` and a real-time signal still ended the program during the outage. So did `SIGTERM` after Ctrl-Z and `bg`.
