@@ -92,7 +92,7 @@ The *first audit of the code* is the [hostile reading of `d214d2e`](../open-bugs
 - [H24](H24-a-rename-never-caught-up-with-a-writer.md): A `rename` or `fsync` never caught up with another machine's steady writer.
 - [H25](H25-two-mappers-outran-the-saving.md): A node grows without bound while two machines keep storing to one mapped file.
 - [H26](H26-renames-behind-a-partly-cut-off-manager.md): Renames waited behind a manager that was partly cut off.
-- [H30](H30-a-long-read-crawls-after-a-pause.md): A long read crawls after three of its stores have been paused.
+- [H30](H30-a-long-read-crawls-after-a-pause.md): A long read crawled after three of its stores had been paused.
 
 ## Wrong answers
 - [W1](W1-cached-reads.md): Reads through the page cache were short, stale or padded with zeroes.

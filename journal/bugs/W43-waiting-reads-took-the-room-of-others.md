@@ -14,5 +14,5 @@ Of 48 such reads, 43 had the new last mebibyte with the old first. Before the fi
 **Cost** (reasoned). A read that has waited fetches everything again, and may find no room then, like any new one (W12).
 
 **Tries to break the fix.** Its finder ran a smaller form of the case on nine real nodes. Before the fix, 48 reads of 51 showed two versions, and after it none of 90.
-Reads of 60 MiB over a slow link still ended when one store was paused. With three paused they can crawl, as they did before both fixes ([H30](H30-a-long-read-crawls-after-a-pause.md)).
+Reads of 60 MiB over a slow link still ended when one store was paused. With three paused they could crawl, as they did before both fixes ([H30](H30-a-long-read-crawls-after-a-pause.md)).
 A second tester had four reads of 50 MiB wait on twelve real nodes. None of 62 reads beside them showed two versions. Three of the four were killed at once, and the last gave the right bytes when its stores returned.

@@ -51,6 +51,10 @@ impl Cache {
                 && Fragment::all_of(fragment.segment).filter(is_out_of_reach).count() > PARITY_FRAGMENTS
     }
 
+    fn is_on_own_disk(&self, fragment: Fragment) -> bool {
+        self.0.store.has(fragment) && self.is_worth_asking(self.0.view.me(), fragment)
+    }
+
     fn is_beyond_reach(&self, fragment: Fragment) -> bool {
         self.holders_of(fragment)
             .is_some_and(|mut all| all.all(|holder| !self.is_worth_asking(holder, fragment)))
@@ -64,7 +68,7 @@ impl Cache {
             let zeros = Rope::from_iter([vec![0; flight.chunk.bytes()].into()]);
             return flight.advance(Progress::Landed(Blocks::seal(fragment, blocks.start, zeros)));
         }
-        if self.0.store.has(fragment) && self.is_worth_asking(self.0.view.me(), fragment) {
+        if self.is_on_own_disk(fragment) {
             return self.host().spawn(self.clone().fly(flight.clone(), None));
         }
         let Some(mut holders) = self.holders_of(fragment) else {
@@ -87,7 +91,9 @@ impl Cache {
                 self.0.store.note_loading();
             }
             self.0.window.upcoming().into_iter().for_each(|segment| self.sign_roster(segment));
-            self.host().spawn(self.clone().fly(flight, Some(seat)));
+            // The fragment may have come while the flight waited. A read of the disk must not pass for the link's pace.
+            let seat = (!self.is_on_own_disk(flight.chunk.fragment)).then_some(seat);
+            self.host().spawn(self.clone().fly(flight, seat));
         }
     }
 
@@ -192,6 +198,8 @@ impl Cache {
         let mut failure = Failure::Absent;
         for holder in self.holders_of(flight.chunk.fragment).ok_or(Failure::Unreachable)? {
             let outcome = match self.is_worth_asking(holder, flight.chunk.fragment) {
+                // Asked as a holder, this node would wait for the very flight that is asking.
+                true if holder == self.0.view.me() => self.load(flight).await.map(Some),
                 true => self.fetch_from(holder, Role::Holder, flight, seat, source).await,
                 false => Err(Failure::Unreachable),
             };
