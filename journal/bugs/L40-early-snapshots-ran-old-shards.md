@@ -42,3 +42,16 @@ and in 957007 with `--zones 3` the last audit never ends. Both were [faults of t
 - The chair sends up to four more datagrams in each round of renewals.
 - After a power cut, a shard that has only a bare majority waits until those nodes have leases. It waits up to 12 s more if the map names a replica that is down and is not yet a voter.
 - No format has changed.
+
+## A tester's tries
+These ran on seven real nodes with optimised programs, and looked for a sound node that stops or a sound cluster that does not start. No node stopped itself in any of them.
+
+| Try | Outcome |
+|---|---|
+| 176 rounds of pausing, killing, stopping or draining the chair, or pausing other seats. 33 came after a refounding, and 30 with three nodes at a time starved of processor. | No log said "old disks", and status ended `ok`. |
+| 8 times, all nodes were killed, and started without two seats. | All files were read within 15 s. |
+| 12 times the same, in the first two seconds of a drain of the chair. | Within 15 s, as without the fix. |
+| 12 restores of all data directories from one moment, after the cluster had gone on | The cluster started by itself. |
+| Restores from snapshots that were taken in turn as a drain began | With the fix and without it, many needed `accept-loss --yes`. In a few, that did not help either ([H32](H32-shards-without-a-manager-after-a-restore.md)). |
+
+The kills left the host's page cache whole, so no unsynced write was lost.

@@ -23,3 +23,6 @@ The operator of the simulator's runs now names the machines that are gone for go
 until each of those has been started or named with `--gone`. In the first hour of such a machine's absence, reads of the lost bytes go on waiting. No format changes.
 
 **What is left.** An hour after a replaced machine went off, status says `lost`, and reads fail, although its disk may have the bytes. They come back with it. `accept-loss --yes` lists those files as `unavailable`, and says to delete none.
+
+**A tester's tries.** On five real nodes, the third machine was stopped, or paused just as the others restarted, or had been off for longer than `lost-after`. `accept-loss --yes` was left to end by itself, and exited with 2.
+No file was called `lost`, reads waited, and `forget` refused. With `--gone`, the loss was then accepted within three seconds, and all files read right 20 s after that machine had been started after all. No fault was found.

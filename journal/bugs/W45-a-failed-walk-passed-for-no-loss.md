@@ -11,3 +11,5 @@
 **Test.** `a_run_that_could_not_check_the_files_does_not_pass_for_one_that_found_no_loss` checks the status and the words.
 
 **Cost.** None is known.
+
+**On real nodes,** another tester paused three machines of five during the walk. The command exited with 0 in three runs of three without the fix, and with 2 in one run with it.
