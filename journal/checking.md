@@ -1088,7 +1088,23 @@ Verdict: sound. Each needs the option or its code. The drills and the differenti
   None is likely to fail the build by chance. L41's monitor spins for as long as its case runs, so a case that hung would keep a core busy for 400 s.
 - T2: among fewer than six zones, a zone of over two nodes that the simulator's last stage takes down now returns after a minute. Its audit used to demand reads without that zone, which nothing promises.
   Runs with no zones, with six or more, or with a zone of one or two nodes are as they were. No earlier test was among the others.
+  **Verdict:** right where a zone has over two members of a group, but looser than it need be. With narrow stripes, three zones can be even enough, and the guide then says that status is `degraded` until a zone can be spared.
+  Those runs used to check that, and no longer did. A run with a lone fault also still raised a false alarm, since reads that waited for the zone counted as stalls (957014 with `--nodes 9 --zones 3`). The next entry mends both.
+- T2: such a zone now stays down if the map gives it at most two members of every group, and a minority of each shard and of the council. If it returns, a call that began after it went has until 5 s after its return. The reviewer of the entry above made this change, and nobody else has checked it.
+  Of 30 seeds from 957000 with `--nodes 9 --zones 3`, 17 reached that stage. The zone stayed down in 6, and all passed. After a blackout, the audit still begins only once a returning zone is back.
 - T2: after a disaster, the simulator's operator also cancels his own drain if it was over before the faults were and a backup has brought it back. He still does so only if that advice is the sole concern of status. No assertion has changed.
+  **Verdict:** sound, by reading, and seed 959013 passes. He cancels only a drain that he ordered, on the advice of status, and `ok` and every file are demanded as before. As with B14, he does not check that a backup held the drain.
+- L46: `nor_while_machines_are_off_that_it_may_be_copied_back_from` demanded that some file be `lost` after an acceptance. It now demands that the worst be `unavailable`.
+  **Verdict:** right and stricter, by reading. The old test demanded the bug: `lost` means unreadable even if the machines return, and its own last line reads those files.
+  It still demands that no shard is pending, that the acceptance is not final, and that every file comes back.
+- L46: the simulator's operator names the machines that are off for good, once every shard has answered and the acceptance is not final.
+  **Verdict:** sound, by reading. The guide asks for that step, and he names no machine that will return. Runs with no such machine are as they were, and health and the surviving files are demanded within the same limits.
+  He does not wait a minute as the command does, so these runs would not notice an acceptance that needlessly waited for such a machine. Nor can they show L46 itself, which the tests in `lost_data.rs` do.
+- L46: `operations/accepted_while_off.py` was marked `race`, and is now marked `fixed`.
+  **Verdict:** stricter, but an overloaded host could have failed it. With debug programs it passed 32 first tries of 32 on two busy cores. With 16 at once on three cores beside 60 spinning loops, 11 first tries were not set up, and none showed the bug.
+  Nine of those ended at the last step, which wanted twelve reads to end within the same 6 s, and called anything else "not set up", even wrong bytes.
+  The reviewer made that step one read of up to 150 s, in which wrong bytes or an error fail the case. Nobody else has checked that. It then passed 22 first tries of 22, 12 of them at once on four cores beside 70 spinning loops. Without the fix the case showed its bug in three runs of three.
+  On an overloaded core it once passed without the fix, since the command was interrupted before it had accepted anything. The tests in `lost_data.rs` do not depend on that.
 - The cuts of `lab/outside/churn.py` and `aimed.py`: each node now runs in a group of its own, by which the firewall gives its connections its own address as their source (`addressed.py`).
   **Verdict:** sound, and stricter. No seed, limit or judgement has changed, and other scripts start their nodes as before. On five real nodes, all connections used to come from 127.0.0.1, and 333 packets from there passed a cut.
   Now none comes from there, and the rules go with the cluster. So before this change a cut let the victim's own connections through, and the one-way cut of some peers in `churn.py` missed those that the peers had opened. The reviewer did not run the two scripts themselves.

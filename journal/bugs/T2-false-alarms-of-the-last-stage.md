@@ -31,7 +31,7 @@ Sweeps of new seeds found both. No data was lost in either, and only the simulat
 
 **Three zones.** With `--zones 3`, the last audit of seeds 957007, 957058 and 957089 never ended. The stage took three of nine nodes down for good, and 12 of the 18 stripe groups had three members among them.
 Parity covers two, and the loss of a zone is promised to be harmless only among six or more. So reads rightly waited. The seeds' own faults had all healed by then.
-Among fewer than six zones, one of over two nodes now returns after a minute, and the audit must then end with the right bytes. It does in all three seeds, on the code on which they had failed.
+Among fewer than six zones, one that has over two members of a group, or half of a shard's replicas or of the council, now returns after a minute, and the audit must then end with the right bytes. It does in all three seeds, on the code on which they had failed.
 Test: `reads_that_wait_for_one_of_three_zones_get_the_right_bytes_when_it_returns`. The other two seeds no longer reach that stage.
 
 **A retirement that came back.** With `--disaster --retire`, seed 959013 ended `degraded`. One of five machines was drained and wiped amid the faults. Then all were restored from backups that had been taken during the drain.

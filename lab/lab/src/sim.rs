@@ -33,7 +33,7 @@ pub struct Sim {
     // alone keeps its history, and because several exclude one another. Turn one on after a change to what it
     // strikes, and all in turn for a long sweep (journal/checking.md). Their gain is the bugs that they find,
     // and no rate was measured unless one is given. This one found B1, in journal/bugs.
-    /// Put them in this many zones, and at the end take a whole zone down instead of two nodes. Among fewer than six, one of over two nodes returns after a minute
+    /// Put them in this many zones, and at the end take a whole zone down instead of two nodes. Among fewer than six, one that holds too much returns after a minute
     #[arg(long, default_value_t = 0)]
     zones: usize,
     // With `--heavy`, 13 of 200 such seeds showed journal/bugs/B4-repair-never-ended.md.

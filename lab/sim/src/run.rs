@@ -3,7 +3,7 @@
 use std::collections::BTreeMap;
 use std::time::Duration;
 
-use larkfs_base::Ino;
+use larkfs_base::{Ino, NodeId, PARITY_FRAGMENTS};
 use larkfs_check::{Event, History, Promise, Report, check};
 use larkfs_client::Lookup;
 use larkfs_map::Petition;
@@ -90,7 +90,7 @@ pub fn run(scenario: &Scenario) -> Verdict {
         if let Some(index) = (0..studio.stations.len()).find(is_misjudged) {
             report.fail(Promise::Progress, format!("the healthy node {index} took itself for sick"));
         }
-        check_stalls(&history, studio.power_back_at, &mut report);
+        check_stalls(&history, &studio, &mut report);
     }
     studio.count("calls", history.events.len() as u64);
     studio
@@ -300,7 +300,7 @@ pub(crate) fn status(studio: &mut Studio) -> Option<Status> {
 }
 
 /// "Ok" means that any two nodes may go, or a zone, also if the others lose power with them and come back.
-/// One of fewer than six zones may have more of a stripe than parity covers. Reads may wait for it, so it returns.
+/// One of fewer than six zones may hold more than the others can do without. Reads may then wait for it, so it returns.
 fn lose_any_two(studio: &mut Studio) -> Result<(), String> {
     studio.tick_until(SETTLING_TIME, |_| false);
     let mut up = studio.up();
@@ -312,7 +312,11 @@ fn lose_any_two(studio: &mut Studio) -> Result<(), String> {
         doomed => up.iter().partition(|&&index| zone(index) == doomed),
     };
     tracing::info!(?down, is_blackout, "TWO DOWN");
-    let may_stay_down = down.len() <= 2 || studio.scenario.zones >= ZONES_PROMISED;
+    let may_stay_down = down.len() <= 2 || studio.scenario.zones >= ZONES_PROMISED || is_spare(studio, &down);
+    if !may_stay_down {
+        studio.count("zones_that_returned", 1);
+        studio.needed_zone_down_at = Some(studio.world.now());
+    }
     let absence = if may_stay_down { Duration::MAX } else { LARGE_ZONE_ABSENCE };
     down.iter().for_each(|&index| studio.take_down(index, absence));
     if is_blackout {
@@ -326,6 +330,22 @@ fn lose_any_two(studio: &mut Studio) -> Result<(), String> {
     }
     studio.count("audits_with_two_down", 1);
     audit(studio, false)
+}
+
+/// Whether these stations have no more of any group than parity covers, and a minority of each shard and of the council.
+fn is_spare(studio: &Studio, stations: &[usize]) -> bool {
+    let view_of = |&index: &usize| match &studio.stations[index].state {
+        State::Up { node, .. } => Some(node.view()),
+        _ => None,
+    };
+    let nodes: Vec<NodeId> = stations.iter().filter_map(view_of).map(|view| view.me()).collect();
+    let Some(map) = stations.iter().filter_map(view_of).map(|view| view.map()).max_by_key(|map| map.version)
+    else {
+        return false;
+    };
+    let mut voters = map.shards.iter().map(|shard| &shard.replicas).chain([&map.council.seats]);
+    voters.all(|all| 2 * all.iter().filter(|it| nodes.contains(&it.node)).count() < all.len())
+        && map.groups.iter().all(|it| it.nodes().filter(|it| nodes.contains(it)).count() <= PARITY_FRAGMENTS)
 }
 
 /// Deleting must work on a full cluster, and writing must then resume by itself. Until `released`,
@@ -467,13 +487,24 @@ pub(crate) fn audit(studio: &mut Studio, save: bool) -> Result<(), String> {
 }
 
 /// The last stage's blackout is a second fault. After it, a call's time counts from the end of the wait for the missing.
-fn check_stalls(history: &History, power_back_at: Option<Duration>, report: &mut Report) {
+/// So is the absence of a zone that reads may wait for. There a call's time counts from the zone's return.
+fn check_stalls(history: &History, studio: &Studio, report: &mut Report) {
     let Some(fault) = history.outages.first() else { return };
     let is_cold_start = |call: &Event| {
         let [began, ended] = [call.began, call.ended].map(Duration::from_nanos);
-        power_back_at.is_some_and(|back| back <= began && ended <= back + MISSING_NODES_WAIT + STALL_MAX)
+        studio
+            .power_back_at
+            .is_some_and(|back| back <= began && ended <= back + MISSING_NODES_WAIT + STALL_MAX)
     };
-    let is_judged = |call: &Event| call.node != fault.node && !(call.found_no_room() || is_cold_start(call));
+    let waits_for_zone = |call: &Event| {
+        let [began, ended] = [call.began, call.ended].map(Duration::from_nanos);
+        studio
+            .needed_zone_down_at
+            .is_some_and(|down| down <= began && ended <= down + LARGE_ZONE_ABSENCE + STALL_MAX)
+    };
+    let is_judged = |call: &Event| {
+        call.node != fault.node && !(call.found_no_room() || is_cold_start(call) || waits_for_zone(call))
+    };
     if let Some(worst) = history.longest_call(is_judged)
         && Duration::from_nanos(worst.ended - worst.began) > STALL_MAX
     {

@@ -46,6 +46,8 @@ pub(crate) struct Studio {
     pub complaints: Vec<String>,
     /// When the last node was switched on again, if the run ended with a blackout.
     pub power_back_at: Option<Duration>,
+    /// When the last stage took down a zone that reads may wait for.
+    pub needed_zone_down_at: Option<Duration>,
     /// Copies of the disks from while the cluster was forming.
     pub first_backups: Vec<DiskImage>,
     pub is_working: Rc<Cell<bool>>,
@@ -107,6 +109,7 @@ impl Studio {
             counts: BTreeMap::new(),
             complaints: Vec::new(),
             power_back_at: None,
+            needed_zone_down_at: None,
             first_backups: Vec::new(),
             is_working: Rc::default(),
             fills: Fills::default(),

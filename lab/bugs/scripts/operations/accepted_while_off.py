@@ -47,8 +47,10 @@ def case(cluster):
     say("fsck calls", called_lost, "files lost; reads:", reads, "; forget:", forget)
 
     cluster.start(OFF)
-    if not cluster.wait(lambda: read_back([mount], sums, 6) == {"right": len(sums)}, 40):
-        return 2
+    # One patient read, since a busy host can make every short one too late.
+    if (after := read_back([mount], sums, 150)) != {"right": len(sums)}:
+        say("reads with the machine back:", after)
+        return 2 if set(after) <= {"right", "hangs"} else 1
     say("all", len(sums), "files are right with the machine back;", called_lost, "were called lost, and forget gave", forget[0])
     return called_lost > 0 or "Input/output error" in reads or forget[0] == 0
 
