@@ -141,8 +141,8 @@ class Cluster:
                 process.wait()
         for path in self.mounts + self.volumes:
             run("umount", "-l", "-c", path)
-        # Off so that a case leaves nothing behind. Set it to trace a failure. It has no measured gain, and no journal
-        # entry.
+        # Off so that a case leaves nothing behind. Set it to trace a failure, as `lab/bugs/run` does. It has no measured
+        # gain, and no journal entry.
         if keep := os.environ.get("KEEP_LOGS"):
             os.makedirs(keep, exist_ok=True)
             for log in self.home.glob("*.log"):

@@ -2,7 +2,7 @@
 
 An ordinary user makes a chain of 8,000 directories, and leaves a sleeping process in each of the lowest 6,000. The script then
 asks the node for its metrics without pause, which takes the same lock as probes and leases do. Needs root.
-Exits 1 if the node is ever held for over a second, or loses its lease.
+Exits 1 if the node is ever held for over a second, or if any node loses its lease once the first sleeper is about to start.
 """
 import os, shutil, signal, subprocess, sys, tempfile, time
 from common import Cluster, say
@@ -10,11 +10,17 @@ from common import Cluster, say
 USER, DEPTH, SLEEPERS, WATCHED = 60002, 8000, 6000, 70
 
 
-def dig(mount, ready):
+def lines_about_leases(cluster):
+    return [line for log in cluster.home.glob("*.log") for line in log.read_text().splitlines() if "lease" in line]
+
+
+def dig(mount, ready, go_on):
     os.setpgid(0, 0), os.setgroups([]), os.setgid(USER), os.setuid(USER)
     os.chdir(mount)
     for level in range(DEPTH):
         os.mkdir("d"), os.chdir("d")
+        if level == DEPTH - SLEEPERS:
+            os.write(ready, b"."), os.read(go_on, 1)
         if level >= DEPTH - SLEEPERS:
             os.posix_spawn("/bin/sleep", ["sleep", "170"], {})
     os.write(ready, b".")
@@ -29,14 +35,19 @@ try:
             cluster.up()
         except AssertionError:
             sys.exit(2)
-        wait, ready = os.pipe()
+        (wait, ready), (go_on, allow) = os.pipe(), os.pipe()
         if not (child := os.fork()):
             try:
-                dig(cluster.mounts[1], ready)
+                dig(cluster.mounts[1], ready, go_on)
             finally:
                 os._exit(0)
         os.close(ready)
         try:
+            if not os.read(wait, 1):
+                sys.exit(2)
+            # No sleeper exists yet. A host that starves a cluster as it forms costs it leases, which is B7 and has its own test.
+            earlier = lines_about_leases(cluster)
+            os.write(allow, b".")
             if not os.read(wait, 1):
                 sys.exit(2)
             longest, end = 0, time.time() + WATCHED
@@ -49,7 +60,7 @@ try:
                 time.sleep(0.02)
         finally:
             os.killpg(child, signal.SIGKILL)
-        lapses = [line for log in cluster.home.glob("*.log") for line in log.read_text().splitlines() if "lease" in line]
+        lapses = [line for line in lines_about_leases(cluster) if line not in earlier]
         print(*lapses, sep="\n")
 finally:
     shutil.rmtree(home, ignore_errors=True)
