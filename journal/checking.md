@@ -1110,3 +1110,13 @@ Verdict: sound. Each needs the option or its code. The drills and the differenti
   Now none comes from there, and the rules go with the cluster. So before this change a cut let the victim's own connections through, and the one-way cut of some peers in `churn.py` missed those that the peers had opened. The reviewer did not run the two scripts themselves.
 - H9: after a failure, `scripts/test` repeats the names of the failed tests, and the first lines about each failed case, at the end of its output.
   **Verdict:** as strict. It only prints, and only once a failure is certain. That part was run on made-up logs, with and without lines to repeat, and exited with 1 both times.
+- B14: while one of five machines is being retired, `churn.py` takes `degraded` for healed, if "only 4 serving machines are up" is the sole concern.
+  **Verdict:** as strict as the promises. Status must say that since B14, and any other concern still keeps the script waiting. All five must be up, `fsck` must be clean, and `ok` or `settling` is demanded again before the next spell and before the last reads.
+  As before, it also accepts `ok` during that drain, so it would not notice the return of B14, which has a test of its own. A run that was made to begin with a retirement took the new path, and went on to `ok`.
+  That run ended VIOLATED two minutes later, because one `fsck` said that a manager did not answer. Its two cores were shared with another cluster, on an overloaded host. That was not traced.
+- H23: the client tests' `KeepingKernel` can be given a `growing_time`, and then deals with notices of growth one at a time.
+  **Verdict:** sound, by reading. Only `repeated_recalls.rs` sets it. Without it a notice ends at once, as before, and no assertion has changed. The new test's lower bound on time shows that the notices were really waited for.
+- W17: `programs/first_process_of_a_container.py` was marked `race`, and is now marked `fixed`.
+  **Verdict:** stricter. Its steps and judgement are unchanged. It failed with programs from before the fix. It and `programs/suspended_while_waiting.py` (W40) each passed 37 runs of 37 with debug programs:
+  12 on two cores, 9 on one core beside 30 spinning loops, and 16 with sixteen clusters on one core, half of those beside 60 loops. None needed a second try.
+  Neither has a limit of time but the runner's and the cluster's start, so a slow host can make them miss their bug, but is unlikely to fail them.

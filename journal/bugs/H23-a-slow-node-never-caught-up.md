@@ -34,3 +34,12 @@ So a host can still be starved too far for this case. The last row was not trace
 
 ## Cost
 One entry in a table for each recall under way. The meter `client_recalls` no longer counts these copies. No format changes.
+
+## Review
+A tester looked for a way in which a shared answer could leave a node with old data, and found none. By reading, a serial names one recall, since each term has one manager. The first copy lets go of the tokens, and distrusts the calls in flight.
+A token that is granted after that has a later serial, which the manager does not release at this answer. The list of files that are still read is made as the answer is given, for all copies alike.
+
+On five real nodes, one node overwrote, appended to, truncated, gave away and replaced files, and moved directories. Two others kept looking by reads, mappings, `lseek`, `stat` and listings.
+Meanwhile their guards and nodes were paused for up to 4 s, managers were paused, and 12% of packets were dropped. None of 328,000 looks in five runs was stale, no call failed, and no lease was ended for want of an answer.
+Under like pauses, nodes obeyed 46% more recalls than managers had made before the fix, and 8% more after it. With writers that confirmed too early, the check found stale looks. `--cached-reads` was not tried.
+The same review met a hang, [H34](H34-a-file-hangs-amid-appends-and-fills.md).

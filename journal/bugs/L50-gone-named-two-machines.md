@@ -13,3 +13,6 @@ A name or address that several nodes share still means all of them that are abse
 **Test.** `a_word_that_is_one_machines_id_and_anothers_name_gives_up_neither` fails without the fix. In the tester's script on real nodes, the command now refuses.
 
 **Cost.** Machines whose names look like ids may have to be named by address.
+
+**Review.** On five real nodes, the command refused the word with and without `--yes`, and changed nothing. With the two burnt machines named by address, it asked for the third. Once that was started, all 15 files were right.
+In one of two such runs by address, the reads had not ended within their limit of 6 s, on a host that was overloaded. That was not traced.

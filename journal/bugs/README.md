@@ -93,6 +93,7 @@ The *first audit of the code* is the [hostile reading of `d214d2e`](../open-bugs
 - [H25](H25-two-mappers-outran-the-saving.md): A node grows without bound while two machines keep storing to one mapped file.
 - [H26](H26-renames-behind-a-partly-cut-off-manager.md): Renames waited behind a manager that was partly cut off.
 - [H30](H30-a-long-read-crawls-after-a-pause.md): A long read crawled after three of its stores had been paused.
+- [H34](H34-a-file-hangs-amid-appends-and-fills.md): A file hung on one machine amid appends, truncations and fills.
 - [H32](H32-shards-without-a-manager-after-a-restore.md): Shards had no manager after a restore from snapshots that were taken amid a drain.
 
 ## Wrong answers

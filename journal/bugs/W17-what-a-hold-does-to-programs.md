@@ -96,3 +96,4 @@ Shadow stacks and two mounts were only reasoned about: the code has no `call` or
 - **The first process of a container, fixed** (`programs/first_process_of_a_container.py`, found by a tester of the clients). It was held in `getcwd` while its node was paused, was sent `SIGHUP`, and got `ENOSYS`. With no signal, or one before the pause, the call worked.
   The tracer took a signal with no handler for fatal, and skipped the call so that the program could die (`judge` in `hold/tracer.rs`). But Linux discards such a signal for the first process of a namespace, which runs on.
   `has_fatal_signal` now counts only `SIGKILL` for such a process. The script fails without that. No cost is known.
+  A tester held such processes in `getcwd`, in loads from a mapping, and in an `open` that waited for a majority, with one thread or four. `SIGTERM` with no handler gave no error and no old bytes, a handler ran after the hold, and `SIGKILL` ended each one.

@@ -15,3 +15,5 @@ and the shell's `[ -e file ]` said that a saved file was absent. None of them ha
 
 **Tries to break the fix.** On real nodes, a tester sent 19 combinations of signals to programs, with and without threads, that had waited for 12 s. No program without a handler got `EINTR`, where two did before the fix.
 Each handled signal still ended the wait, and `SIGKILL`, `SIGQUIT` and a real-time signal still ended the program during the outage. So did `SIGTERM` after Ctrl-Z and `bg`.
+
+**Review.** A container's first process that was sent `SIGTERM` after waiting for twelve seconds, and had no handler, got no `EINTR` either. For runs of the script on busy cores, see [the checks of tests](../checking.md).
