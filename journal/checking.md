@@ -537,7 +537,10 @@ Two runs were made while other work kept the host's load between 300 and 500, on
 - At `6bee3b7`, a stranger to a lost lock was refused ([S7](bugs/S7-a-look-at-an-epoll-hung-the-node.md)), `sendfile` gave zeroes (W25), and a drill did not expect the refusals of W19.
   For the first two, races that give those very symptoms were reproduced and cured. That they were the causes is inferred.
 - At `0d71a95`, two nodes of `deep_working_directories.py` lost their first leases within 0.2 s of each other. That was in the first half minute of the case, while all suites were starting, and four minutes before its tree was finished.
-  With the whole tree, its node was never held for over 0.04 s. So this is taken for B7, which is an inference from the times. The case is unchanged.
+  With the whole tree, its node was never held for over 0.04 s. So this is taken for B7, which is an inference from the times. The case was then left unchanged.
+
+It failed in the same way in a later run, at a load of about 300. Status named two nodes as silent while two were still joining, and the silent ones took new leases 10 s later. Neither was the sleepers' node, which was never held for over 0.07 s.
+Since then, a cluster that loses a lease as it forms counts as not set up.
 
 `make test-package` failed once at `7cc8c47`, because the guards of other clusters on the host had traced a container's systemd, and so all its programs ([L14](bugs/L14-dirty-pages-of-a-paused-node.md)). It passed at `87f944a`, which has the fix.
 
@@ -1090,8 +1093,10 @@ Verdict: sound. Each needs the option or its code. The drills and the differenti
   Runs with no zones, with six or more, or with a zone of one or two nodes are as they were. No earlier test was among the others.
   **Verdict:** right where a zone has over two members of a group, but looser than it need be. With narrow stripes, three zones can be even enough, and the guide then says that status is `degraded` until a zone can be spared.
   Those runs used to check that, and no longer did. A run with a lone fault also still raised a false alarm, since reads that waited for the zone counted as stalls (957014 with `--nodes 9 --zones 3`). The next entry mends both.
-- T2: such a zone now stays down if the map gives it at most two members of every group, and a minority of each shard and of the council. If it returns, a call that began after it went has until 5 s after its return. The reviewer of the entry above made this change, and nobody else has checked it.
+- T2: such a zone now stays down if the map gives it at most two members of every group, and a minority of each shard and of the council. If it returns, a call that began after it went has until 5 s after its return. The reviewer of the entry above made this change.
   Of 30 seeds from 957000 with `--nodes 9 --zones 3`, 17 reached that stage. The zone stayed down in 6, and all passed. After a blackout, the audit still begins only once a returning zone is back.
+  **Verdict** of a second reviewer: sound, by reading alone. The zone stays down in more runs than before, and the condition is the guide's own, with majorities added. The stall limit is eased only in runs whose zone returns, and only for those 65 s.
+  No test demands that `zones_that_returned` is counted, so the one seed that is kept for this could stop reaching that stage unnoticed.
 - T2: after a disaster, the simulator's operator also cancels his own drain if it was over before the faults were and a backup has brought it back. He still does so only if that advice is the sole concern of status. No assertion has changed.
   **Verdict:** sound, by reading, and seed 959013 passes. He cancels only a drain that he ordered, on the advice of status, and `ok` and every file are demanded as before. As with B14, he does not check that a backup held the drain.
 - L46: `nor_while_machines_are_off_that_it_may_be_copied_back_from` demanded that some file be `lost` after an acceptance. It now demands that the worst be `unavailable`.
@@ -1103,8 +1108,10 @@ Verdict: sound. Each needs the option or its code. The drills and the differenti
 - L46: `operations/accepted_while_off.py` was marked `race`, and is now marked `fixed`.
   **Verdict:** stricter, but an overloaded host could have failed it. With debug programs it passed 32 first tries of 32 on two busy cores. With 16 at once on three cores beside 60 spinning loops, 11 first tries were not set up, and none showed the bug.
   Nine of those ended at the last step, which wanted twelve reads to end within the same 6 s, and called anything else "not set up", even wrong bytes.
-  The reviewer made that step one read of up to 150 s, in which wrong bytes or an error fail the case. Nobody else has checked that. It then passed 22 first tries of 22, 12 of them at once on four cores beside 70 spinning loops. Without the fix the case showed its bug in three runs of three.
+  The reviewer made that step one read of up to 150 s, in which wrong bytes or an error fail the case. It then passed 22 first tries of 22, 12 of them at once on four cores beside 70 spinning loops. Without the fix the case showed its bug in three runs of three.
   On an overloaded core it once passed without the fix, since the command was interrupted before it had accepted anything. The tests in `lost_data.rs` do not depend on that.
+  **Verdict** of a second reviewer, on that last step: sound. The three things that show L46 are observed before it, and are judged as before. Wrong bytes or an error used to be retried, and now fail the case at once.
+  The files have 150 s to come back where they had about 40, but missing that limit only ever meant "not set up". The case passed its one run, with optimised programs on a busy host.
 - The cuts of `lab/outside/churn.py` and `aimed.py`: each node now runs in a group of its own, by which the firewall gives its connections its own address as their source (`addressed.py`).
   **Verdict:** sound, and stricter. No seed, limit or judgement has changed, and other scripts start their nodes as before. On five real nodes, all connections used to come from 127.0.0.1, and 333 packets from there passed a cut.
   Now none comes from there, and the rules go with the cluster. So before this change a cut let the victim's own connections through, and the one-way cut of some peers in `churn.py` missed those that the peers had opened. The reviewer did not run the two scripts themselves.
@@ -1120,3 +1127,16 @@ Verdict: sound. Each needs the option or its code. The drills and the differenti
   **Verdict:** stricter. Its steps and judgement are unchanged. It failed with programs from before the fix. It and `programs/suspended_while_waiting.py` (W40) each passed 37 runs of 37 with debug programs:
   12 on two cores, 9 on one core beside 30 spinning loops, and 16 with sixteen clusters on one core, half of those beside 60 loops. None needed a second try.
   Neither has a limit of time but the runner's and the cluster's start, so a slow host can make them miss their bug, but is unlikely to fail them.
+- S4: after its second failure on an overloaded host, `security/deep_working_directories.py` stopped counting leases that were lost before its first sleeper.
+  **Verdict:** not as strict. The old case was wrong to blame S4 for a lease that was lost while the cluster formed, which is what the second failure's log shows. But the change also excused the user's first 2,000 `mkdir` calls,
+  put a pause into his work, and would have passed a system that lost leases at every start. The next entry mends that.
+- S4: the workload and the judgement are again the old ones, so the case passes only if no log has a line about leases. If there is one before the user has done anything, the case is "not set up", and three such tries fail the build.
+  The reviewer of the entry above made this change, and nobody else has checked it. With optimised programs it passed its one run, and gave 2 when a node was paused for 4 s before the user began.
+  It was not run without the fix for S4. A host that starves a node later in the case still fails it.
+- H30: `known/long_read_after_a_pause.py`, which was marked `race`, has given way to a simulated test.
+  **Verdict:** stricter for the cause that was found. The script's finding could not fail the build, and it did not look at the bytes. The new test passes, and the reviewer saw it fail with the fix taken out.
+  No test now runs that load on real nodes, so a crawl with another cause would go unseen. The reviewer ran the script's load once more, with checksums, and [it passed](bugs/H30-a-long-read-crawls-after-a-pause.md).
+- L44: its only test, `programs/killed_beside_a_painter.py`, is marked `race` under L23.
+  **Verdict:** it loosens nothing, since it is new, but it does not guard the fix. If L44 came back, the case would be listed as an expected failure of L23, and the build would pass.
+  It also missed the bug in three runs of three with optimised programs from before the fix. Nor has it been seen to show L23, since it pauses for only 0.7 s.
+  The mark stays, because the script cannot tell L44 from a lease that a starved host has let lapse. L44 still needs a test that can fail the build.

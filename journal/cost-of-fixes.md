@@ -96,3 +96,4 @@ The fixes for W26 and W28 have no known cost.
 - A prepare that arrives during a roll call reads the shard's intents, and may be told to start again ([H22](bugs/H22-a-fill-and-a-roll-call-waited-for-each-other.md)).
 - A node keeps an entry in a table for each recall that it has yet to answer ([H23](bugs/H23-a-slow-node-never-caught-up.md)).
 - A reader looks in its own store's index once more for each chunk that it fetches ([H30](bugs/H30-a-long-read-crawls-after-a-pause.md)).
+- An `open` for writing waits for another machine's write that has outlasted its `close`. If saving stands still for five seconds, that write is dropped with `EIO`, where it used to land late ([L49](bugs/L49-a-write-outlasted-its-close.md)).

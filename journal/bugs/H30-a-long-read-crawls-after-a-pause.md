@@ -18,3 +18,6 @@ The meters gave it away: during the crawl, no node's cache served a byte. With 4
 On real nodes, twelve reads of twelve took 6 to 9 s with the fix. The script that had shown the bug in three runs of five passed too, in its one run. It judged by real time, which a busy host can upset, so the simulated test has replaced it.
 
 **Cost.** One more look in the store's index for each chunk that is fetched. No format has changed.
+
+**Tries to break the fix.** A tester read seven files of 60 MiB just after their saves, on six real nodes, over the same slow link. Meanwhile three other nodes were paused twice, or the reader was, or both it and the saver, or two nodes were killed.
+In two turns, more programs on that machine read the file too. All ten reads gave the right bytes, and no turn took over 13 s. A failing disk in the reader was not tried.

@@ -13,10 +13,18 @@ When the other machine opened the file, the node took the buffered writes for a 
 **Test.** `a_write_that_outlasts_its_close_does_not_land_on_a_second_run` fails without the fix. On real nodes, `programs/write_outlasts_its_close.py` went from five of five to none, after an exit and after a kill.
 With small writes and a pause of a second, the tester had 5 landings in 1,632 tries before, and none in 2,580 with the same change.
 
-**Cost** (reasoned). That `open` waits for the save.
+**Cost.** That `open` waits for the save, which took a second for 24 MiB at 200 Mbit/s. If saving stands still for five seconds, the write is dropped, even if the opener then writes nothing.
+With the job's link slowed to 2 Mbit/s for 10 s, a bare `open` for writing cost it 22 to 24 of its 24 MiB in three runs of three. Before the fix, all were kept in three of three.
+No `close` or `fsync` had confirmed that write, and the next `fsync` gave `EIO` on both machines. The old bug silently undid a confirmed save and needed no fault, so the fix stays.
+With no opener, or with the `close` after the write, the slow link cost nothing.
+
+**Tries to break the fix.** On six real nodes, a tester had the job exit or be killed, and another machine then overwrite or truncate the file. Some tries had a live writer beside the job, a slow link, or a pause of the job's node or of three others.
+The job's bytes landed on none of 14 later saves, and the live writer's bytes were always kept. With programs from before the fix, they landed on two of two.
+In six of the 14, the other machine had the file open already. Its first write after a save has the file's other writers asked too.
 
 ## What is left
-The program still ends before such a write is saved, which the script shows with `exits read`. No request tells the node that a `close` was the last, so it would have to save every write that follows any `close` of its handle before answering it.
+The program still ends before such a write is saved, which the script shows with `exits read`. A pause of its node for 7 s then lost the write, with and without the fix, and the next `fsync` gave `EIO`.
+No request tells the node that a `close` was the last, so it would have to save every write that follows any `close` of its handle before answering it.
 That would slow down every shell script that redirects its output, and was not tried.
 
-By reading, the write can also still land on a later save if the other machine opens the file in the instant before the release arrives, or had it open already, or if a mapping keeps the handle.
+By reading, the write can also still land on a later save if the other machine opens the file in the instant before the release arrives, or is in the middle of writing it, or if a mapping keeps the handle.

@@ -2,7 +2,7 @@
 
 An ordinary user makes a chain of 8,000 directories, and leaves a sleeping process in each of the lowest 6,000. The script then
 asks the node for its metrics without pause, which takes the same lock as probes and leases do. Needs root.
-Exits 1 if the node is ever held for over a second, or if any node loses its lease once the first sleeper is about to start.
+Exits 1 if the node is ever held for over a second, or if any node loses its lease. Exits 2 if one was lost as the cluster formed.
 """
 import os, shutil, signal, subprocess, sys, tempfile, time
 from common import Cluster, say
@@ -14,13 +14,11 @@ def lines_about_leases(cluster):
     return [line for log in cluster.home.glob("*.log") for line in log.read_text().splitlines() if "lease" in line]
 
 
-def dig(mount, ready, go_on):
+def dig(mount, ready):
     os.setpgid(0, 0), os.setgroups([]), os.setgid(USER), os.setuid(USER)
     os.chdir(mount)
     for level in range(DEPTH):
         os.mkdir("d"), os.chdir("d")
-        if level == DEPTH - SLEEPERS:
-            os.write(ready, b"."), os.read(go_on, 1)
         if level >= DEPTH - SLEEPERS:
             os.posix_spawn("/bin/sleep", ["sleep", "170"], {})
     os.write(ready, b".")
@@ -35,19 +33,18 @@ try:
             cluster.up()
         except AssertionError:
             sys.exit(2)
-        (wait, ready), (go_on, allow) = os.pipe(), os.pipe()
+        # A host that starves a cluster as it forms costs it leases, which is B7. The user has done nothing yet.
+        if lapses := lines_about_leases(cluster):
+            print(*lapses, sep="\n")
+            sys.exit(2)
+        wait, ready = os.pipe()
         if not (child := os.fork()):
             try:
-                dig(cluster.mounts[1], ready, go_on)
+                dig(cluster.mounts[1], ready)
             finally:
                 os._exit(0)
         os.close(ready)
         try:
-            if not os.read(wait, 1):
-                sys.exit(2)
-            # No sleeper exists yet. A host that starves a cluster as it forms costs it leases, which is B7 and has its own test.
-            earlier = lines_about_leases(cluster)
-            os.write(allow, b".")
             if not os.read(wait, 1):
                 sys.exit(2)
             longest, end = 0, time.time() + WATCHED
@@ -60,7 +57,7 @@ try:
                 time.sleep(0.02)
         finally:
             os.killpg(child, signal.SIGKILL)
-        lapses = [line for line in lines_about_leases(cluster) if line not in earlier]
+        lapses = lines_about_leases(cluster)
         print(*lapses, sep="\n")
 finally:
     shutil.rmtree(home, ignore_errors=True)
