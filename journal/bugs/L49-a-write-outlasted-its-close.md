@@ -19,8 +19,8 @@ No `close` or `fsync` had confirmed that write, and the next `fsync` gave `EIO` 
 With no opener, or with the `close` after the write, the slow link cost nothing.
 
 **Tries to break the fix.** On six real nodes, a tester had the job exit or be killed, and another machine then overwrite or truncate the file. Some tries had a live writer beside the job, a slow link, or a pause of the job's node or of three others.
-The job's bytes landed on none of 14 later saves, and the live writer's bytes were always kept. With programs from before the fix, they landed on two of two.
-In six of the 14, the other machine had the file open already. Its first write after a save has the file's other writers asked too.
+The job's bytes landed on none of 13 later saves. The live writer's bytes were always kept, though its `fsync` gave `EIO` when a pause had cost the job's. With programs from before the fix, they landed on two of two.
+In five of the 13, the other machine had the file open already. Its first write after a save has the file's other writers asked too.
 
 ## What is left
 The program still ends before such a write is saved, which the script shows with `exits read`. A pause of its node for 7 s then lost the write, with and without the fix, and the next `fsync` gave `EIO`.
