@@ -1140,3 +1140,4 @@ Verdict: sound. Each needs the option or its code. The drills and the differenti
   **Verdict:** it loosens nothing, since it is new, but it does not guard the fix. If L44 came back, the case would be listed as an expected failure of L23, and the build would pass.
   It also missed the bug in three runs of three with optimised programs from before the fix. Nor has it been seen to show L23, since it pauses for only 0.7 s.
   The mark stays, because the script cannot tell L44 from a lease that a starved host has let lapse. L44 still needs a test that can fail the build.
+  The fix's author adds that the programs of those three runs, which the reviewer took for older, had been built with the fix. The build before it showed the bug in three runs of three.

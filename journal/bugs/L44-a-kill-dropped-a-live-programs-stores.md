@@ -12,7 +12,7 @@ Those could only be a live program's newer stores. Another machine's next save t
 
 **Test.** `programs/killed_beside_a_painter.py` gave `EIO` in three runs of three without the fix, and in none of three with it. The tester's load, run once more, had no error and no `msync` over 2 s.
 The case is marked `race` under L23, and so does not fail the build if this bug comes back. On a starved host saving can stand still for five seconds, and the same `EIO` is then that open bug.
-With optimised programs from before the fix, a reviewer's three runs all missed the bug. So the fix has no dependable test yet.
+So the fix has no test that can fail the build.
 
 **Cost.** None is known.
 

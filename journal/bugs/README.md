@@ -63,6 +63,7 @@ The *first audit of the code* is the [hostile reading of `d214d2e`](../open-bugs
 - [S6](S6-key-and-data-of-a-user.md): A key file or data directory that a user owned was accepted.
 - [S7](S7-a-look-at-an-epoll-hung-the-node.md): A user could hang his machine's node with an epoll descriptor.
 - [S8](S8-waiting-writes-took-memory.md): Waiting writes took a node's memory without bound.
+- [S9](S9-an-ending-thread-hid-another.md): A thread that ended hid another that had dropped its capabilities.
 
 ## Hangs and crashes
 - [H1](H1-an-append-waits-for-a-fill.md): An append and a page fill waited for each other for ever.

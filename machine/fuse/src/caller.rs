@@ -2,6 +2,7 @@
 
 use std::collections::BTreeSet;
 use std::fs;
+use std::os::unix::fs::MetadataExt;
 use std::time::Duration;
 
 use larkfs_base::Ino;
@@ -163,8 +164,22 @@ pub(crate) fn is_seen_outside(thread: u32, words: &[&str]) -> bool {
     })
 }
 
-/// All the threads of a thread's process.
+/// All the threads of a thread's process. One may be missing if others keep ending.
 pub(crate) fn siblings(thread: u32) -> Vec<u32> {
+    const TRIES: usize = 3;
+    (0..TRIES).find_map(|_| steady_siblings(thread)).unwrap_or_else(|| list_threads(thread))
+}
+
+/// Linux resumes a listing by position, so a thread that ends during it can hide a later one that lives on. This gives
+/// `None` if the number of threads has changed. The list is certain to be whole if all that are in it still exist afterwards.
+pub(crate) fn steady_siblings(thread: u32) -> Option<Vec<u32>> {
+    // The directory has a link for each thread, beside its own two.
+    let count = || fs::metadata(format!("/proc/{thread}/task")).map_or(0, |it| it.nlink().saturating_sub(2));
+    let (before, threads) = (count(), list_threads(thread));
+    (before == threads.len() as u64 && before == count()).then_some(threads)
+}
+
+fn list_threads(thread: u32) -> Vec<u32> {
     let entries = fs::read_dir(format!("/proc/{thread}/task")).into_iter().flatten().flatten();
     entries.filter_map(|entry| entry.file_name().to_str()?.parse().ok()).collect()
 }

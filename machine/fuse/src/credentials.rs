@@ -131,16 +131,16 @@ impl Credentials {
 }
 
 /// Any of them may be the one that a worker acts for, and may have dropped capabilities since it made that worker.
+/// If any thread ends meanwhile, another may have been missed, so the capabilities count only on the kernel's word.
 fn effective_in_all_threads(worker: u32) -> u64 {
-    let threads = crate::caller::siblings(worker);
-    if threads.len() > THREADS_MAX {
+    let Some(threads) = crate::caller::steady_siblings(worker).filter(|it| it.len() <= THREADS_MAX) else {
         return 0;
-    }
+    };
     let effective = |thread| {
         let status = crate::caller::read(thread, "status")?;
         u64::from_str_radix(status.lines().find_map(|line| line.strip_prefix("CapEff:"))?.trim(), 16).ok()
     };
-    threads.into_iter().filter_map(effective).reduce(|all, one| all & one).unwrap_or(0)
+    threads.into_iter().map(|it| effective(it).unwrap_or(0)).reduce(|all, one| all & one).unwrap_or(0)
 }
 
 fn numbers(text: &str) -> impl Iterator<Item = u32> {
@@ -154,4 +154,37 @@ fn ranges(id_map: &str) -> Vec<Range<u64>> {
         _ => None,
     };
     id_map.lines().filter_map(range).collect()
+}
+
+#[cfg(test)]
+mod tests {
+    use std::sync::{Barrier, mpsc};
+    use std::thread;
+
+    use super::*;
+
+    /// The test's own thread stands for the worker. Without root it has no capabilities, and this shows nothing.
+    #[test]
+    fn a_thread_that_has_dropped_its_capabilities_is_not_missed_while_earlier_ones_end() {
+        const EARLIER: usize = 32;
+        let worker = rustix::thread::gettid().as_raw_nonzero().get() as u32;
+        for _ in 0..300 {
+            let (ready, (go_on, done)) = (Barrier::new(EARLIER + 2), mpsc::channel::<()>());
+            let ready = &ready;
+            thread::scope(|scope| {
+                (0..EARLIER).for_each(|_| _ = scope.spawn(|| ready.wait()));
+                scope.spawn(move || {
+                    let mut sets = rustix::thread::capabilities(None).unwrap();
+                    sets.effective = CapabilitySet::empty();
+                    rustix::thread::set_capabilities(None, sets).unwrap();
+                    ready.wait();
+                    let _closed = done.recv();
+                });
+                ready.wait();
+                let seen = (0..3).fold(0, |all, _| all | effective_in_all_threads(worker));
+                drop(go_on);
+                assert_eq!(seen, 0);
+            });
+        }
+    }
 }
