@@ -95,5 +95,6 @@ The fixes for W26 and W28 have no known cost.
 - A `rename` or `fsync` that waits for another machine's writes keeps its earlier requests to that machine open, for up to ten minutes ([H24](bugs/H24-a-rename-never-caught-up-with-a-writer.md)).
 - A prepare that arrives during a roll call reads the shard's intents, and may be told to start again ([H22](bugs/H22-a-fill-and-a-roll-call-waited-for-each-other.md)).
 - A node keeps an entry in a table for each recall that it has yet to answer ([H23](bugs/H23-a-slow-node-never-caught-up.md)).
+- After a lapse, a fill past the end of a file may be failed and repeated, if a writer has been waiting for a page for a second or more ([H34](bugs/H34-a-file-hangs-amid-appends-and-fills.md)).
 - A reader looks in its own store's index once more for each chunk that it fetches ([H30](bugs/H30-a-long-read-crawls-after-a-pause.md)).
 - An `open` for writing waits for another machine's write that has outlasted its `close`. If saving stands still for five seconds, that write is dropped with `EIO`, where it used to land late ([L49](bugs/L49-a-write-outlasted-its-close.md)).

@@ -42,4 +42,4 @@ A token that is granted after that has a later serial, which the manager does no
 On five real nodes, one node overwrote, appended to, truncated, gave away and replaced files, and moved directories. Two others kept looking by reads, mappings, `lseek`, `stat` and listings.
 Meanwhile their guards and nodes were paused for up to 4 s, managers were paused, and 12% of packets were dropped. None of 328,000 looks in five runs was stale, no call failed, and no lease was ended for want of an answer.
 Under like pauses, nodes obeyed 46% more recalls than managers had made before the fix, and 8% more after it. With writers that confirmed too early, the check found stale looks. `--cached-reads` was not tried.
-The same review met a hang, [H34](H34-a-file-hangs-amid-appends-and-fills.md).
+The same review met a hang, [H34](H34-a-file-hangs-amid-appends-and-fills.md), which is older than this fix.

@@ -1,6 +1,6 @@
 # H34: a file hung on one machine amid appends, truncations and fills
 
-**Found by** a tester of the fix for H23, with `lab/outside/aimed.py 9102 35 readers`. It is open.
+**Found by** a tester of the fix for H23, with `lab/outside/aimed.py 9102 35 readers`.
 
 ## How it showed
 Programs on one node appended to a file, truncated it, and read it by `read`, `sendfile` and mappings, while another node truncated it too. Nodes were paused, stopped and cut off.
@@ -11,14 +11,33 @@ The kernel's stacks were alike both times. A fill of one page (`fuse_do_readfoli
 The guard's stacks were taken the second time. Three of its threads were dropping pages and waiting for one, and two were in `fsync`, as after a lapse (`guard/appenders.rs`).
 
 ## The cause
-It is not known. One guess is that the fill waits for the file's deflation after the lapse (`calls/fills.rs`), and that the deflation waits in `follow_size` for a notice of growth, which waits for the append or for that page.
+A temporary build listed every wait in a hung node. No wait was stuck. Two fills of one file were each going round a loop in `copies/fills.rs`.
 
-It is not known whether the fix for H23 has a part in it. With that fix, 2 of 17 runs hung, and without it none of 17, which is too few to tell. Runs that were cut to 14 s did not hang: 10 with the fix, and 20 without.
+1. A write that lengthened the file had been answered just before the pause, and its writer had not been seen to finish. Its next write was waiting for a page, which the kernel does before it sends the request.
+2. The lease lapsed, the file was inflated, and another machine truncated it. So the first write now ended past the file's end.
+3. The page that the writer waited for belonged to a read ahead, which lay past that write too. This fill had the guard ask for the true size, and the node voided each answer, because the write might still raise the size.
+   The fill looked only for a write that ends past its own pages. So it saw no deadlock, and asked again for ever.
+4. One such fill alone does no harm, because a writer that stays blocked for 200 ms is then taken to be in its next call. But a second fill, of the last page, kept that time from counting.
+   That fill did see a deadlock, and was failed and repeated without end. This was no help, for the writer was not waiting for its page.
 
-## Attempts
-No fix was tried. Pausing only the file's node eight times, among three nodes, did not show it in four runs. Nor did some twenty pauses of nodes in pairs, in seven runs. Five of those eleven runs had the fix for H23.
+The fix for H23 has no part in it. Programs from before that fix hang in the same way, both under the random load and in the test below.
+The first guess, that the deflation was waiting for a notice of growth, was wrong. The deflation had ended.
 
-## Test
-No test shows it reliably. The command above does now and then.
+## The fix
+A fill whose answers are ignored during any unfinished write now looks at the writer too. If that is blocked 100 times in a row, the fill is failed, as for the other deadlocks with a writer.
+That frees its pages, and its reader asks again. No fill is answered sooner than before, and no size is trusted sooner.
 
+It takes so many looks in order that the 200 ms above come first where they can, and so no fill is failed that used to be answered promptly.
+
+## Tests
+`kernel/fill_past_a_write.py` makes these four steps with `pwrite` and `sendfile`. Without the fix, it hung in 7 runs of 8. The simulator has no page locks, so it cannot show this.
+
+Under a random load, 16 or 20 files each had an appender and a `sendfile` reader on a node that was paused three or six times for 4 s, and a truncater on another node.
+That hung in 4 runs of 7 without the fix, with the same stacks as above, and in none of 12 with it, at 20 files and six pauses.
+The first two hangs were not traced themselves. They are taken for this one by their stacks. With the fix, their command passed nine times of nine.
+
+## Cost
+In this case, the file's calls end 2 to 7 s after the node is back. The fill that is failed is mostly a read ahead, which no program notices. Any other must be repeated by the guard, like every fill that gives way. No format changes.
+
+## Not explained
 In one of the runs without the fix for H23, `lseek` gave an inflated size once, on a node that had been paused and was then stopped cleanly. That was not repeated or traced.
