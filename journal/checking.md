@@ -1141,3 +1141,10 @@ Verdict: sound. Each needs the option or its code. The drills and the differenti
   It also missed the bug in three runs of three with optimised programs from before the fix. Nor has it been seen to show L23, since it pauses for only 0.7 s.
   The mark stays, because the script cannot tell L44 from a lease that a starved host has let lapse. L44 still needs a test that can fail the build.
   The fix's author adds that the programs of those three runs, which the reviewer took for older, had been built with the fix. The build before it showed the bug in three runs of three.
+- S4: `security/deep_working_directories.py`, which now gives "not set up" for a lease that is lost as the cluster forms, was compared with the script from before both changes above.
+  **Verdict** of a second reviewer: sound, and as strict about S4. The workload, the limit of one second and the last judgement are the same, so every try that passes would have passed the old script.
+  The one difference is that a lease lost before the user has done anything earns another try, of three in all. So a system that lost one at only some starts would now mostly pass, and `scripts/test` would list the repeated try.
+  The case passed its one run, with debug programs on a busy host. It was not run without the fix for S4.
+- `lab/bugs/run` sets `KEEP_LOGS` for each try, and removes the copies if the bug is absent.
+  **Verdict:** as strict. No limit, outcome or number of tries has changed. The logs are copied after the nodes have been killed, and an error in copying cannot make a case pass. A run that showed its bug left three logs, and one that passed left none.
+  By reading, nothing is kept of a try that runs out of time, or of a cluster that is not the `Cluster` of `common.py`. A case's later cluster overwrites the logs of an earlier one.

@@ -64,6 +64,7 @@ The *first audit of the code* is the [hostile reading of `d214d2e`](../open-bugs
 - [S7](S7-a-look-at-an-epoll-hung-the-node.md): A user could hang his machine's node with an epoll descriptor.
 - [S8](S8-waiting-writes-took-memory.md): Waiting writes took a node's memory without bound.
 - [S9](S9-an-ending-thread-hid-another.md): A thread that ended hid another that had dropped its capabilities.
+- [S10](S10-a-renamed-worker-keeps-its-capabilities.md): A worker of io_uring that is renamed keeps the capabilities that its thread has dropped.
 
 ## Hangs and crashes
 - [H1](H1-an-append-waits-for-a-fill.md): An append and a page fill waited for each other for ever.
@@ -140,6 +141,7 @@ The *first audit of the code* is the [hostile reading of `d214d2e`](../open-bugs
 - [W41](W41-a-move-unmounts-what-is-below.md): Another machine's move of a directory can unmount what is mounted below it.
 - [W43](W43-waiting-reads-took-the-room-of-others.md): Long reads that waited made those of other files show two versions.
 - [W45](W45-a-failed-walk-passed-for-no-loss.md): `accept-loss` said "no loss" when it could not check the files.
+- [W48](W48-root-loses-its-capabilities-amid-threads.md): Through io_uring, root is taken to lack its capabilities while its threads begin and end.
 
 ## Other promises
 - [B1](B1-status-better-than-the-truth.md): Status said better than the truth.
