@@ -1148,3 +1148,5 @@ Verdict: sound. Each needs the option or its code. The drills and the differenti
 - `lab/bugs/run` sets `KEEP_LOGS` for each try, and removes the copies if the bug is absent.
   **Verdict:** as strict. No limit, outcome or number of tries has changed. The logs are copied after the nodes have been killed, and an error in copying cannot make a case pass. A run that showed its bug left three logs, and one that passed left none.
   By reading, nothing is kept of a try that runs out of time, or of a cluster that is not the `Cluster` of `common.py`. A case's later cluster overwrites the logs of an earlier one.
+- W17: `kernel/old_paths.py guard_falls_silent_during_a_write` crashed once in `make test` with `FileNotFoundError`, just as the node replaced its guard. By the code, a thread of the node had ended between being listed and having its children read.
+  Nine scripts and two scenarios found a node's guard in that way. They now share `children_of`, which reads again if a thread has ended. No step, limit or judgement has changed.

@@ -1,5 +1,5 @@
 """A loopback cluster whose nodes can each be given their own disk, options and environment. Needs root."""
-import hashlib, json, os, random, shutil, signal, subprocess, sys, tempfile, time, urllib.request
+import contextlib, glob, hashlib, json, os, random, shutil, signal, subprocess, sys, tempfile, time, urllib.request
 from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
 
@@ -46,6 +46,17 @@ def read_back(mounts, sums, limit, at_once=24):
         return "hangs" if status is None else output.rsplit(": ", 1)[-1]
     outcomes = each(one, enumerate(sums.items()), at_once)
     return {it: outcomes.count(it) for it in sorted(set(outcomes))}
+
+
+def children_of(process):
+    """Linux lists them by thread. A node's idle threads end at any moment, so this reads until none has ended meanwhile."""
+    lists = lambda: glob.glob(f"/proc/{process}/task/*/children")
+    while True:
+        with contextlib.suppress(FileNotFoundError, ProcessLookupError):
+            paths = lists()
+            found = [int(child) for path in paths for child in Path(path).read_text().split()]
+            if paths == lists():
+                return found
 
 
 def status(binary, mount):

@@ -24,7 +24,7 @@ class Program:
 
 
 def guards(cluster):
-    return [int(it) for path in glob.glob(f"/proc/{cluster.processes[0].pid}/task/*/children") for it in open(path).read().split()]
+    return common.children_of(cluster.processes[0].pid)
 
 
 def state(process, field="State"):

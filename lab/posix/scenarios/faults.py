@@ -108,8 +108,8 @@ def growth_is_followed_through_a_failover_and_into_a_new_lease(a, b, *_):
 def a_guard_that_is_killed_is_replaced(a, b, *_):
     (a / "f").write_bytes(b"1")
     map = mapped(b / "f")
-    (guard,) = (pid for file in Path(f"/proc/{fault('none', 1)}/task").glob("*/children") for pid in file.read_text().split())
-    os.kill(int(guard), signal.SIGKILL)
+    (guard,) = children_of(fault("none", 1))
+    os.kill(guard, signal.SIGKILL)
     save(a / "f", b"2")
     equal(map[0], ord("2"))
     map.close()

@@ -13,11 +13,10 @@ GUARD_THREADS_MAX = 400
 
 
 def guard_of(node):
-    for children in Path(f"/proc/{node}/task").glob("*/children"):
+    for child in children_of(node):
         with contextlib.suppress(FileNotFoundError, ProcessLookupError):
-            for child in children.read_text().split():
-                if b"guard" in Path(f"/proc/{child}/cmdline").read_bytes():
-                    return child
+            if b"guard" in Path(f"/proc/{child}/cmdline").read_bytes():
+                return child
     raise AssertionError("the node has no guard")
 
 

@@ -2,6 +2,7 @@
 
 import contextlib
 import errno
+import glob
 import multiprocessing
 import os
 import subprocess
@@ -119,6 +120,17 @@ def fails(*expected):
 
 def equal(found, expected):
     assert found == expected, f"{found!r:.300}, not {expected!r:.300}"
+
+
+def children_of(process):
+    """Linux lists them by thread. A node's idle threads end at any moment, so this reads until none has ended meanwhile."""
+    lists = lambda: glob.glob(f"/proc/{process}/task/*/children")
+    while True:
+        with contextlib.suppress(FileNotFoundError, ProcessLookupError):
+            paths = lists()
+            found = [int(child) for path in paths for child in Path(path).read_text().split()]
+            if paths == lists():
+                return found
 
 
 def opened(path, mode="r+b"):

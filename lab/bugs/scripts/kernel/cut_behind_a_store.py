@@ -3,7 +3,7 @@
 Exits 1 if bytes that had been spliced into a pipe are cleared there.
 """
 from kernel_cases import *
-import glob, termios
+import termios
 
 LONG, SHORT, ROUNDS, STARVED_SECONDS = 4000, 1000, 3, 0.3
 SYNC_FILE_RANGE_WRITE = 2
@@ -29,8 +29,7 @@ def one_round(cluster, here, there):
     file, (out, pipe) = os.open(here, os.O_RDWR), os.pipe()
     (map := Map(file, LONG)).store(0, b"s")
     count = os.splice(file, pipe, LONG, offset_src=0)
-    for children in glob.glob(f"/proc/{cluster.processes[0].pid}/task/*/children"):
-        [os.sched_setaffinity(int(guard), CORES[:1]) for guard in open(children).read().split()]
+    [os.sched_setaffinity(guard, CORES[:1]) for guard in common.children_of(cluster.processes[0].pid)]
     hogger = in_child(hog)
     time.sleep(0.05), [cluster.signal(node, signal.SIGSTOP) for node in (1, 2)]
     cutter, _, storer = in_background(lambda: os.ftruncate(file, SHORT)), time.sleep(0.05), in_background(store)

@@ -29,8 +29,7 @@ def through_a_pause(cluster, program, change, wait=0, look_time=1):
     cluster.signal(0, signal.SIGSTOP)
     change(), time.sleep(wait), os.write(order, b"xxx")
     early = heard(look_time + 1)
-    tasks = [f"/proc/{cluster.processes[0].pid}/task/{it}" for it in os.listdir(f"/proc/{cluster.processes[0].pid}/task")]
-    guards = [it for task in tasks for it in open(f"{task}/children").read().split()]
+    guards = common.children_of(cluster.processes[0].pid)
     cluster.guard_threads = max((len(os.listdir(f"/proc/{it}/task")) for it in guards), default=0)
     cluster.signal(0, signal.SIGCONT)
     early or heard(60)

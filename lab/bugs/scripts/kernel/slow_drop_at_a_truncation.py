@@ -11,12 +11,9 @@ ACCESS = {"only_reading": os.O_RDONLY, "also_writing": os.O_RDWR, "storing": os.
 
 
 def signal_guards(node, number):
-    for task in Path(f"/proc/{node.pid}/task").iterdir():
-        try:
-            for child in (task / "children").read_text().split():
-                os.kill(int(child), number)
-        except (FileNotFoundError, ProcessLookupError):
-            pass
+    for child in children_of(node.pid):
+        with contextlib.suppress(ProcessLookupError):
+            os.kill(child, number)
 
 
 def one_round(cluster, name):

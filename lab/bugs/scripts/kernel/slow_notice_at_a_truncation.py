@@ -10,12 +10,9 @@ SHORT, LONG = LAST_PAGE + 1000, LAST_PAGE + 4000
 
 
 def signal_guards(node, number):
-    for task in Path(f"/proc/{node.pid}/task").iterdir():
-        try:
-            for child in (task / "children").read_text().split():
-                os.kill(int(child), number)
-        except (FileNotFoundError, ProcessLookupError):
-            pass
+    for child in children_of(node.pid):
+        with contextlib.suppress(ProcessLookupError):
+            os.kill(child, number)
 
 
 def one_round(cluster, name):

@@ -31,8 +31,7 @@ def take_core():
 
 def threads_waiting_for_pages(node):
     """Those of the guard's that are asking for attributes."""
-    children = " ".join(it.read_text() for it in Path(f"/proc/{node}/task").glob("*/children")).split()
-    for task in (task for child in children for task in Path(f"/proc/{child}/task").iterdir()):
+    for task in (task for child in children_of(node) for task in Path(f"/proc/{child}/task").iterdir()):
         try:
             if "truncate_pagecache" in (task / "stack").read_text():
                 yield int(task.name)

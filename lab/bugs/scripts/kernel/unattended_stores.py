@@ -5,7 +5,7 @@ or if exits hang.
 """
 from kernel_cases import *
 
-import glob, json, random, socket
+import json, random, socket
 
 
 def only_mapped(path, size, offset=0):
@@ -92,7 +92,7 @@ def exits_as_its_manager_changes(cluster, *paths):
     manager = int(json.loads(common.run("larkfs", "where", "--json", paths[0])[1])["manager"].split()[0].split("-")[1])
     here, there = {0, 1, 2} - {manager}
     child, = together(fill())
-    guards = [int(it) for path in glob.glob(f"/proc/{cluster.processes[here].pid}/task/*/children") for it in open(path).read().split()]
+    guards = common.children_of(cluster.processes[here].pid)
     [os.kill(guard, signal.SIGSTOP) for guard in guards]
     saver = in_background(lambda: save(paths[there], b"x", size + PAGE))
     time.sleep(0.2), cluster.signal(manager, signal.SIGSTOP), [os.kill(guard, signal.SIGCONT) for guard in guards]

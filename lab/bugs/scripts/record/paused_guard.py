@@ -5,7 +5,7 @@ Exits 1 if the save takes over 10 s, 0 if not, 2 if the case could not be set up
 """
 import mmap, os, shutil, signal, subprocess, sys, tempfile, time
 from pathlib import Path
-from common import Cluster, brief, say
+from common import Cluster, brief, children_of, say
 
 
 def main():
@@ -14,7 +14,7 @@ def main():
         Path(c.mounts[1], "file").write_bytes(b"old" * 3000)
         with open(f"{c.mounts[0]}/file", "rb") as file, mmap.mmap(file.fileno(), 9000, prot=mmap.PROT_READ) as pages:
             assert pages[:3] == b"old"
-            guards = [int(it) for task in Path(f"/proc/{c.processes[0].pid}/task").glob("*/children") for it in task.read_text().split()]
+            guards = children_of(c.processes[0].pid)
             assert guards
             # Started before the pause, so that nothing here touches node 0's mount meanwhile.
             save = subprocess.Popen(["sh", "-c", f"read go; printf new | dd of={c.mounts[1]}/file conv=notrunc,fsync status=none"], stdin=subprocess.PIPE)

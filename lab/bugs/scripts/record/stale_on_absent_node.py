@@ -6,7 +6,7 @@ Exits 1 if a wrong answer is given, 0 if none is, 2 if the case could not be set
 """
 import ctypes, errno, fcntl, mmap, os, select, shutil, signal, struct, sys, tempfile, termios, time
 from pathlib import Path
-from common import Cluster, say
+from common import Cluster, children_of, say
 
 LIBC = ctypes.CDLL(None, use_errno=True)
 
@@ -88,7 +88,7 @@ def case(c, fault):
         (there / name).write_bytes(b"old" * 3000)
     looks = [start(look, here) for group in chosen(GROUPS) for look in GROUPS[group]]
     node = c.processes[0].pid
-    guards = [int(child) for task in Path(f"/proc/{node}/task").glob("*/children") for child in task.read_text().split()]
+    guards = children_of(node)
     struck = [*guards, node] if "both" in fault else [node]
     for pid in struck:
         os.kill(pid, signal.SIGKILL if "kill" in fault else signal.SIGSTOP)

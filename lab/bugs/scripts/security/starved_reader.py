@@ -66,7 +66,7 @@ def keeps_loan(cluster, reader, appending):
     while not appending.done() and not has_loan():
         time.sleep(0.005)
     if not appending.done():
-        [os.kill(int(it), signal.SIGKILL) for tasks in Path(f"/proc/{cluster.processes[1].pid}/task").glob("*/children") for it in tasks.read_text().split()]
+        [os.kill(it, signal.SIGKILL) for it in children_of(cluster.processes[1].pid)]
         time.sleep(3)
     return has_loan()
 
