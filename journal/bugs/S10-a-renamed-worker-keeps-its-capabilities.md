@@ -10,4 +10,4 @@ Without the new name, the rename was refused in three runs of three.
 
 **Attempts.** None yet. The same function already knows a renamed worker by its blocked signals (`may_be_ring_worker`), but does not use that for capabilities.
 
-**Test.** None is among the cases yet.
+**Test.** `security/ring_renamed_worker.py`.

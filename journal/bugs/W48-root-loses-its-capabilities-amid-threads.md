@@ -14,4 +14,4 @@ The `ESTALE` comes when the directory's rights have changed before both of the k
 
 **Attempts.** None yet.
 
-**Test.** None is among the cases yet.
+**Test.** `security/ring_fallocate_beside_threads.py`. None shows the `ESTALE`.
