@@ -8,6 +8,6 @@ Without the new name, the rename was refused in three runs of three.
 
 **Cause.** `Credentials::of` (`fuse/src/credentials.rs`) takes a thread for a worker only if its name begins with `iou-`. Any other thread is trusted with the capabilities that it shows, and a worker shows those that it was made with.
 
-**Attempts.** None yet. The same function already knows a renamed worker by its blocked signals (`may_be_ring_worker`), but does not use that for capabilities.
+**Attempts.** None was made. The same function already knows a renamed worker by its blocked signals (`may_be_ring_worker`), but does not use that for capabilities. Any thread can block all its signals by the bare system call, and would then be judged as a worker is.
 
 **Test.** `security/ring_renamed_worker.py`.

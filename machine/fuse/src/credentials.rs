@@ -26,6 +26,8 @@ const THREADS_MAX: usize = 256;
 struct Credentials {
     groups: Vec<u32>,
     capabilities: CapabilitySet,
+    /// False for a thread of io_uring if the thread that has dropped some may have been missed.
+    are_capabilities_certain: bool,
     /// Those that it could raise. A process can only lose them, so a thread of io_uring shows all that its submitter has.
     permitted: CapabilitySet,
     /// `None` if the caller is in the node's own user namespace, where every id has a meaning.
@@ -52,14 +54,18 @@ pub(crate) fn certain_caller_of(request: InHeader) -> Caller {
 
 fn caller_with(request: InHeader, seen: Option<Credentials>) -> Caller {
     let is_hidden = seen.as_ref().map_or(request.uid != 0, |seen| seen.is_ring_worker);
-    let Credentials { mut groups, capabilities, permitted, namespace, .. } = seen.unwrap_or(Credentials {
-        groups: Vec::new(),
-        capabilities: if request.uid == 0 { CapabilitySet::all() } else { CapabilitySet::empty() },
-        permitted: CapabilitySet::empty(),
-        namespace: None,
-        is_ring_worker: false,
-        may_be_ring_worker: false,
-    });
+    let Credentials { mut groups, capabilities, are_capabilities_certain, permitted, namespace, .. } = seen
+        .unwrap_or(Credentials {
+            groups: Vec::new(),
+            capabilities: if request.uid == 0 { CapabilitySet::all() } else { CapabilitySet::empty() },
+            are_capabilities_certain: true,
+            permitted: CapabilitySet::empty(),
+            namespace: None,
+            is_ring_worker: false,
+            may_be_ring_worker: false,
+        });
+    // Doubtful ones count as the permitted ones do, on the kernel's word.
+    let capabilities = if are_capabilities_certain { capabilities } else { CapabilitySet::empty() };
     groups.push(request.gid);
     groups.sort_unstable();
     let list = |set: CapabilitySet| {
@@ -115,13 +121,14 @@ impl Credentials {
             false => Some(MappedIds { users: ranges(&read("uid_map")?), groups: ranges(&read("gid_map")?) }),
         };
         let mask = |name| u64::from_str_radix(field(name)?.trim(), 16).ok();
-        let effective = match mask("CapEff:")? {
+        let (effective, are_certain) = match mask("CapEff:")? {
             shown if is_ring_worker && shown != 0 => effective_in_all_threads(caller.pid),
-            shown => shown,
+            shown => (shown, true),
         };
         Some(Credentials {
             groups: numbers(field("Groups:")?).filter(|_| is_same_user).collect(),
             capabilities: CapabilitySet::from_bits_retain(if is_same_user { effective } else { 0 }),
+            are_capabilities_certain: are_certain,
             permitted: CapabilitySet::from_bits_retain(mask("CapPrm:")?),
             namespace,
             is_ring_worker,
@@ -131,16 +138,20 @@ impl Credentials {
 }
 
 /// Any of them may be the one that a worker acts for, and may have dropped capabilities since it made that worker.
-/// If any thread ends meanwhile, another may have been missed, so the capabilities count only on the kernel's word.
-fn effective_in_all_threads(worker: u32) -> u64 {
-    let Some(threads) = crate::caller::steady_siblings(worker).filter(|it| it.len() <= THREADS_MAX) else {
-        return 0;
-    };
+/// Also returns whether no thread can have been missed, which is not so if any has begun or ended meanwhile.
+fn effective_in_all_threads(worker: u32) -> (u64, bool) {
+    let steady = crate::caller::steady_siblings(worker);
+    let (is_steady, threads) = (steady.is_some(), steady.unwrap_or_else(|| crate::caller::siblings(worker)));
+    if threads.len() > THREADS_MAX {
+        return (0, false);
+    }
     let effective = |thread| {
         let status = crate::caller::read(thread, "status")?;
         u64::from_str_radix(status.lines().find_map(|line| line.strip_prefix("CapEff:"))?.trim(), 16).ok()
     };
-    threads.into_iter().map(|it| effective(it).unwrap_or(0)).reduce(|all, one| all & one).unwrap_or(0)
+    let masks = Vec::from_iter(threads.iter().copied().filter_map(effective));
+    let is_certain = is_steady && masks.len() == threads.len();
+    (masks.into_iter().reduce(|all, one| all & one).unwrap_or(0), is_certain)
 }
 
 fn numbers(text: &str) -> impl Iterator<Item = u32> {
@@ -181,7 +192,8 @@ mod tests {
                     let _closed = done.recv();
                 });
                 ready.wait();
-                let seen = (0..3).fold(0, |all, _| all | effective_in_all_threads(worker));
+                let looks = (0..3).map(|_| effective_in_all_threads(worker));
+                let seen = looks.filter(|&(_, is_certain)| is_certain).fold(0, |all, (mask, _)| all | mask);
                 drop(go_on);
                 assert_eq!(seen, 0);
             });
