@@ -1150,3 +1150,10 @@ Verdict: sound. Each needs the option or its code. The drills and the differenti
   By reading, nothing is kept of a try that runs out of time, or of a cluster that is not the `Cluster` of `common.py`. A case's later cluster overwrites the logs of an earlier one.
 - W17: `kernel/old_paths.py guard_falls_silent_during_a_write` crashed once in `make test` with `FileNotFoundError`, just as the node replaced its guard. By the code, a thread of the node had ended between being listed and having its children read.
   Nine scripts and two scenarios found a node's guard in that way. They now share `children_of`, which reads again if a thread has ended. No step, limit or judgement has changed.
+  **Verdict** of a reviewer: sound, and as strict. Every caller acts on the same processes as before, and a list is accepted only if the node's threads were the same before and after it was read.
+  For a node that has ended it gives no children, where three scripts used to crash. It has no limit on its tries, but the runner's limit of time covers that.
+  Six of the cases that use it passed their one run, the one that had crashed among them. The others, and the two scenarios, were only read. `spot.py`, `storm.py`, `gale.py` and `scripts/scale` still read such lists in their own way.
+- W48: `a_thread_that_has_dropped_its_capabilities_is_not_missed_while_earlier_ones_end`, the test for S9, now counts only the looks that `effective_in_all_threads` calls certain.
+  **Verdict** of a reviewer, by reading: as strict about the listing, but it guards less of the fix. Its threads, rounds and assertion are the same, and the looks that it leaves out are those that used to give no capabilities.
+  But the step that discards doubtful capabilities has moved to `caller_with`, which the test does not call. That step is right as it stands. If it were removed, S9 would be back and this test would still pass.
+  To be as strict as before, a test must also show that `caller_with` gives no capabilities for credentials that are not certain.

@@ -39,6 +39,12 @@ With `addressed.py` it sent nothing, and this check used that. Three of its runs
 **A later round,** with a build that had the fixes for H9 and H24, made 359,000 calls under 21 faults, beside `churn.py` and six cases of `aimed.py`. No data was lost or wrong. B9 showed again, and one `EIO` from `fsync` is taken for the late report of a lost lock's writes.
 In `hail away` 90102, at a load of 770, one `rename` on a healthy node took 8.8 s across another node's kill, which breaks U7 and D46 and was not traced. Three more runs of that build and three of c790591, side by side, had no wait over 3.2 s after one fault.
 
+**A last round,** with 935dc22 and seeds 91000 to 91008, made 246,000 calls under 21 faults at a load of 150 to 540, beside `churn.py`, `tangle.py`, two cases of `spot.py` and six of `aimed.py`. No data was lost or wrong, and `storm rollback` was violated, as it must be.
+B9 showed again. SQLite said "malformed" once, a second after its node had logged a lost lock, and the database was sound at the end.
+**U7 and D46 were broken twice,** each time by a `rename` on a healthy node, and neither wait was traced. One took 5.7 s across a kill (`storm crash` 91003).
+The other took 14.5 s (`gale mix` 91000). It began during one node's pause, and lasted through all 7.3 s of another's cut, so it may have been waiting for that node rather than for a core.
+That seed was run once more with this build and once with one from before the round's later fixes, side by side. Neither had a wait over 2.8 s after one fault.
+
 ## The eighth check: 561b9b5
 It ran `storm`, `gale`, `squall`, `hail`, `rates`, `tangle.py`, `spot.py`, `aimed.py` and the new `churn.py` from `lab/outside`. The program was a release build, on Linux 7.3.
 17 recorded runs on 5 to 14 nodes made 1.5 million calls under 101 faults. Up to five clusters ran at once, on six cores of a host with a load of 40 to 160. Seeds were 70001 to 70110.

@@ -39,5 +39,13 @@ The first two hangs were not traced themselves. They are taken for this one by t
 ## Cost
 In this case, the file's calls end 2 to 7 s after the node is back. The fill that is failed is mostly a read ahead, which no program notices. Any other must be repeated by the guard, like every fill that gives way. No format changes.
 
+## Review
+A reviewer who did not write the fix varied its test on three real nodes, with optimised programs, and found no new bug.
+- The readers used `sendfile`, `splice`, loads from a mapping, or a `write` from one, with and without reads ahead. In 16 tries the other machine truncated the file, and in 16 it lengthened it.
+  No call hung, and every read inside the file gave all its bytes, and the right ones. A read past the end gave nothing, `SIGBUS` or `EFAULT`, as on a local disk. Both machines then read the same file.
+- Fills were counted in eight of the tries with a truncation. In seven, 120 to 327 were failed, and no program saw that. The calls ended up to 10 s after the node was back, on a very busy host.
+- Eight more tries had readers that were being debugged. In four, the reader of the last page got `SIGBUS` or `EFAULT`, which is W10. Programs from before the fix gave that `SIGBUS` too, and hung in their second try. The slowest of the eight took 12 s.
+- Not tried: io_uring, 32-bit programs, and a node without root.
+
 ## Not explained
 In one of the runs without the fix for H23, `lseek` gave an inflated size once, on a node that had been paused and was then stopped cleanly. That was not repeated or traced.

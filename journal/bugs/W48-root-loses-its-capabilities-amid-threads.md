@@ -16,3 +16,8 @@ The `ESTALE` comes when the directory's rights have changed before both of the k
 The `ESTALE` is left open, since it is the price of not guessing, and the bug that S9's fix cured was worse.
 
 **Test.** `security/ring_fallocate_beside_threads.py` fails without the fix. None shows the `ESTALE`.
+
+**Review.** A reviewer who did not write the fix tried it on three real nodes, with optimised programs, and found no new bug. The modes were read on another node.
+Root's `fallocate` through io_uring left set-id bits on 150 files of 150 while threads kept beginning and ending, and on 150 of 150 without them.
+Once its thread had dropped `CAP_FSETID`, it cleared both bits in 30 files of 30 and 33 of 33. Those calls took about a second each. `security/ring_dropped_capability.py` passed its one run.
+By reading, a thread that is missed can only keep those bits, in a process whose other threads still have the capability. Changes that a manager judges still get no doubtful capability.
