@@ -542,6 +542,10 @@ Two runs were made while other work kept the host's load between 300 and 500, on
 It failed in the same way in a later run, at a load of about 300. Status named two nodes as silent while two were still joining, and the silent ones took new leases 10 s later. Neither was the sleepers' node, which was never held for over 0.07 s.
 Since then, a cluster that loses a lease as it forms counts as not set up.
 
+That run had 16 cores, on a host that was busy with other clusters, and was stopped early. Two scenarios about locks and the drill on full disks also failed in it, the first of them amid many lost leases.
+So did `disks_and_retiring.py 12` and `restores_and_gone_machines.py 4`, which had nodes go down within the same few seconds. Other clusters on the host stalled at about that time. None of these was traced, and none failed in the later runs on 32 cores.
+The runner now keeps the nodes' logs of a case that fails.
+
 `make test-package` failed once at `7cc8c47`, because the guards of other clusters on the host had traced a container's systemd, and so all its programs ([L14](bugs/L14-dirty-pages-of-a-paused-node.md)). It passed at `87f944a`, which has the fix.
 
 ## Seeds from 27,000,000
@@ -1157,3 +1161,4 @@ Verdict: sound. Each needs the option or its code. The drills and the differenti
   **Verdict** of a reviewer, by reading: as strict about the listing, but it guards less of the fix. Its threads, rounds and assertion are the same, and the looks that it leaves out are those that used to give no capabilities.
   But the step that discards doubtful capabilities has moved to `caller_with`, which the test does not call. That step is right as it stands. If it were removed, S9 would be back and this test would still pass.
   To be as strict as before, a test must also show that `caller_with` gives no capabilities for credentials that are not certain.
+  `capabilities_that_are_in_doubt_count_only_as_permitted_ones` has been added for that.

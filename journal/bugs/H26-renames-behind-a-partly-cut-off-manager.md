@@ -20,3 +20,7 @@ A repeated prepare can make a new intent, which holds up other changes for 250 m
 
 ## Fix, test and cost
 Nothing has been changed, since there is no failure to check a fix against. No test shows it. A manager that gave up its transactions when its own lease ended would stop those requests.
+
+## Other slow renames
+In [the last checks of the promises](../promise-checks.md), three renames on healthy nodes took 5.7, 8.8 and 14.5 s across faults of other nodes, at host loads of 150 to 770.
+None was traced or came again, so it is not known whether they share this bug's cause.

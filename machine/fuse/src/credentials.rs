@@ -174,6 +174,21 @@ mod tests {
 
     use super::*;
 
+    #[test]
+    fn capabilities_that_are_in_doubt_count_only_as_permitted_ones() {
+        let seen = Credentials {
+            groups: Vec::new(),
+            capabilities: CapabilitySet::DAC_OVERRIDE,
+            are_capabilities_certain: false,
+            permitted: CapabilitySet::DAC_OVERRIDE,
+            namespace: None,
+            is_ring_worker: true,
+            may_be_ring_worker: true,
+        };
+        let caller = caller_with(InHeader::default(), Some(seen));
+        assert!(caller.capabilities.is_empty() && caller.permitted == [Capability::DacOverride]);
+    }
+
     /// The test's own thread stands for the worker. Without root it has no capabilities, and this shows nothing.
     #[test]
     fn a_thread_that_has_dropped_its_capabilities_is_not_missed_while_earlier_ones_end() {
