@@ -1,13 +1,17 @@
 # `make demo` and `make test` first install whatever is missing.
 export PATH := $(HOME)/.cargo/bin:$(PATH)
 
-.PHONY: audit build deb demo demo-down lint setup test test-long test-package test-stalls
+.PHONY: audit build deb demo demo-down dist lint setup test test-long test-package test-stalls
 
 build: setup
 	cargo build --release --workspace
 
-deb: build
-	@packaging/build-deb target/release/larkfs target
+# The program alone, optimised as a whole, for packages.
+dist: setup
+	cargo build --profile dist -p larkfs
+
+deb: dist
+	@packaging/build-deb target/dist/larkfs target
 
 # Licences and advisories of all dependencies. It fetches the advisory database.
 audit: setup
@@ -53,9 +57,9 @@ test-stalls: build
 	PATH=$(CURDIR)/target/release:$$PATH python3 lab/bugs/scripts/throughput/tiles_cost_of_a_node.py
 
 # The package, on three containers that boot systemd. It needs root, and takes two minutes once the program is built.
-test-package: build
+test-package: dist
 	@scripts/setup package-test
-	packaging/test "$$(packaging/build-deb target/release/larkfs target)"
+	packaging/test "$$(packaging/build-deb target/dist/larkfs target)"
 
 lint: setup
 	lab/sim/planted/run --check
