@@ -1,0 +1,1 @@
+//! The kernel's requests, and the rules that keep its caches true.
