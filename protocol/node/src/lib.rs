@@ -20,7 +20,7 @@ use larkfs_host::rpc::Rpc;
 use larkfs_log::Log;
 use larkfs_manager::Managers;
 use larkfs_map::View;
-use larkfs_operator::Operator;
+use larkfs_operator::{AnyClient, Operator};
 use larkfs_repair::Repair;
 use larkfs_store::Store;
 pub use status::{DataState, Status};
@@ -70,7 +70,7 @@ struct Parts {
     view: View,
     log: Log,
     cache: Cache,
-    client: Client,
+    client: AnyClient,
     operator: Operator,
 }
 
@@ -78,6 +78,23 @@ impl Node {
     /// Returns once the node is a member and has a lease. A node that has been a member before waits
     /// for its council for as long as that takes.
     pub async fn start(rpc: &Rpc, config: Config, kernel: Rc<dyn Kernel>) -> Result<Node, StartError> {
+        Node::start_with(rpc, config, |view, log, cache| AnyClient::Old(Client::start(view, log, cache, kernel))).await
+    }
+
+    /// As [`Node::start`], with the client of the new mount.
+    pub async fn start_fs(
+        rpc: &Rpc,
+        config: Config,
+        start_client: impl FnOnce(&View, &Log, &Cache) -> larkfs_fs::Client,
+    ) -> Result<Node, StartError> {
+        Node::start_with(rpc, config, |view, log, cache| AnyClient::New(start_client(view, log, cache))).await
+    }
+
+    async fn start_with(
+        rpc: &Rpc,
+        config: Config,
+        start_client: impl FnOnce(&View, &Log, &Cache) -> AnyClient,
+    ) -> Result<Node, StartError> {
         let capacity_bytes = config.settings.capacity_bytes;
         let membership = larkfs_council::start(rpc, config.settings).await?;
         let view = membership.view();
@@ -93,13 +110,21 @@ impl Node {
         let log = Log::start(&view);
         Cleaner::start(&view, &store, &repair, &log, &managers, config.scrub_period);
         let cache = Cache::start(&view, &store, config.cache_bytes);
-        let client = Client::start(&view, &log, &cache, kernel);
+        let client = start_client(&view, &log, &cache);
         let operator = Operator::start(&view, &client, &cache, &log, &managers, &store);
         Ok(Node(Rc::new(Parts { membership, view, log, cache, client, operator })))
     }
 
+    /// The client of a node that [`Node::start`] has started.
     pub fn client(&self) -> Client {
-        self.0.client.clone()
+        let AnyClient::Old(client) = &self.0.client else { panic!("this node has the new mount's client") };
+        client.clone()
+    }
+
+    /// The client of a node that [`Node::start_fs`] has started.
+    pub fn fs(&self) -> larkfs_fs::Client {
+        let AnyClient::New(client) = &self.0.client else { panic!("this node has the old mount's client") };
+        client.clone()
     }
 
     pub fn cache(&self) -> &Cache {

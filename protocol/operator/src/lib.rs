@@ -15,6 +15,7 @@
 
 mod accept;
 mod activity;
+mod any_client;
 mod check;
 mod inspect;
 mod locate;
@@ -30,7 +31,6 @@ use std::time::Duration;
 use futures::StreamExt;
 use larkfs_base::NodeId;
 use larkfs_cache::Cache;
-use larkfs_client::Client;
 use larkfs_host::rpc::Request;
 use larkfs_log::Log;
 use larkfs_manager::Managers;
@@ -40,6 +40,7 @@ use larkfs_store::Store;
 
 pub use accept::Acceptance;
 pub use activity::{Activity, BusyNode};
+pub use any_client::AnyClient;
 pub use check::{Checked, Condition, Finding, Place};
 pub use locate::{Cached, Location, Stripe};
 pub use names::{Mendings, Mismatch};
@@ -65,7 +66,7 @@ pub enum OperatorError {
 #[derive(Clone)]
 pub struct Operator {
     view: View,
-    client: Client,
+    client: AnyClient,
     cache: Cache,
     log: Log,
     managers: Managers,
@@ -76,7 +77,7 @@ pub struct Operator {
 impl Operator {
     pub fn start(
         view: &View,
-        client: &Client,
+        client: &AnyClient,
         cache: &Cache,
         log: &Log,
         managers: &Managers,

@@ -4,7 +4,6 @@
 //! another disagreement, which the next comparison finds.
 
 use larkfs_base::{Bytes, Ino};
-use larkfs_client::{Error, Lookup};
 use larkfs_meta::{Attr, Entry, Kind, Name, NewInode, Refusal};
 use larkfs_shard::Link;
 use rand::Rng;
@@ -90,15 +89,8 @@ impl Operator {
                 rdev: 0,
                 contents: Bytes::new(),
             };
-            let look = || self.client.lookup(Ino::ROOT, name.as_bytes());
-            if !matches!(look().await, Ok(Lookup::Found(_)))
-                && let Err(Error::NoSpace) = self.client.make(Ino::ROOT, name.as_bytes(), directory).await
-            {
-                return Err(Refusal::NoSpace.into());
-            }
-            let found = look().await;
-            if let Ok(Lookup::Found(found)) = found
-                && let Attr { ino, kind: Kind::Directory, uid: 0, mode, .. } = found.stat.attr
+            let found = self.client.find_or_make(name.as_bytes(), directory).await?;
+            if let Some(Attr { ino, kind: Kind::Directory, uid: 0, mode, .. }) = found
                 && mode & 0o077 == 0
             {
                 return Ok(ino);
