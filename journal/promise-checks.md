@@ -391,7 +391,7 @@ It began during a restart after a clean stop and ended 0.4 s into the next fault
 **Late reports** came six times, as in the second check. Each of those nodes had logged dropped writes.
 
 ### Verdicts
-"Held" means what it does in the second check. Open bugs that these runs did not provoke still break their promises: see [the README](../README.md#known-issues).
+"Held" means what it does in the second check. Open bugs that these runs did not provoke still break their promises: see [the README](../docs/known-issues.md).
 
 | Id | Verdict | Evidence |
 |---|---|---|
@@ -459,7 +459,7 @@ It ran while the fixes for lost data were being made, so each run names its comm
 | W13 | `getcwd` gave an old path on a healthy node, with no fault. | Wrong answer | Open |
 | W14 | `lseek(SEEK_END)` gave 9222838000621191168 amid short pauses. | Wrong answer | Open |
 
-Each has a script in `lab/bugs/scripts/outside`. [The README](../README.md#known-issues) says which are open now.
+Each has a script in `lab/bugs/scripts/outside`. [The README](../docs/known-issues.md) says which are open now.
 
 **Missed time limits,** as against wrong answers. Of 215 single faults, four made a call on another node wait over 5 s. Three were pauses of a guard (H11), and lasted as long as the pause, 7 s.
 The fourth was a wait of 12.3 s at a load of 380, which began 5 s before the fault, as did waits of 4 to 8 s on every node. That is put down to the host. The longest of the rest was 4.1 s.

@@ -1,6 +1,6 @@
 # Bugs
 
-One entry for each bug that has been worked on since `d214d2e`: how it showed, its cause, its fix, its tests and its cost. What is still open is in the README's [known issues](../../README.md#known-issues).
+One entry for each bug that has been worked on since `d214d2e`: how it showed, its cause, its fix, its tests and its cost. What is still open is in the README's [known issues](../../docs/known-issues.md).
 [cost-of-fixes.md](../cost-of-fixes.md) times the fixes together.
 
 Under its title, each entry says who found the bug, by role. That line is about the bug as it first showed, and not about the forms that reviews found later.

@@ -1,6 +1,6 @@
 //! Marks for a test that shows a bug which is not yet fixed.
 //!
-//! A mark goes on the line above `#[test]`. It names the bug, as the README's known issues do, and words that the
+//! A mark goes on the line above `#[test]`. It names the bug, as docs/known-issues.md does, and words that the
 //! test's panic must contain. A panic without those words fails the test as usual, so that an open bug hides no other.
 //! A marked test prints a line that `scripts/test` lists and counts.
 
