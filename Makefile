@@ -25,7 +25,6 @@ demo-down:
 	scripts/demo down
 
 test: lint
-	@scripts/setup tests
 	scripts/test
 
 # A million fsx operations, a million names in one directory, Blender, the larger models, the slow drills, and ten
@@ -61,7 +60,9 @@ test-package: dist
 	@scripts/setup package-test
 	packaging/test "$$(packaging/build-deb target/dist/larkfs target)"
 
-lint: setup
+lint:
+	@scripts/setup tests
+	scripts/lint-scripts
 	lab/sim/planted/run --check
 	lab/sim/shrunk/run --check
 	lab/bugs/run --check

@@ -78,7 +78,10 @@ impl Node {
     /// Returns once the node is a member and has a lease. A node that has been a member before waits
     /// for its council for as long as that takes.
     pub async fn start(rpc: &Rpc, config: Config, kernel: Rc<dyn Kernel>) -> Result<Node, StartError> {
-        Node::start_with(rpc, config, |view, log, cache| AnyClient::Old(Client::start(view, log, cache, kernel))).await
+        Node::start_with(rpc, config, |view, log, cache| {
+            AnyClient::Old(Client::start(view, log, cache, kernel))
+        })
+        .await
     }
 
     /// As [`Node::start`], with the client of the new mount.
