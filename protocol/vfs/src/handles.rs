@@ -1,0 +1,70 @@
+//! Open files and directories.
+//!
+//! The kernel's handles outlive the node's process, and the client's do not. So a restarted node is given the kernel's,
+//! and opens each file again at its first use.
+
+use std::cell::{Cell, RefCell};
+use std::collections::BTreeMap;
+
+use larkfs_fs::{Access, Client, Handle};
+
+use crate::error::Result;
+use crate::ids::{Fh, Vnode};
+use crate::types::{AccessMode, OpenFlags, OpenHandle};
+
+pub(crate) struct Handles {
+    client: Client,
+    last: Cell<Fh>,
+    open: RefCell<BTreeMap<Fh, (OpenHandle, Option<Handle>)>>,
+}
+
+impl Handles {
+    pub fn new(client: &Client, inherited: &[OpenHandle]) -> Handles {
+        Handles {
+            client: client.clone(),
+            last: Cell::new(inherited.iter().map(|it| it.fh).fold(Fh::OF_ERRANDS, Fh::max)),
+            open: RefCell::new(inherited.iter().map(|it| (it.fh, (*it, None))).collect()),
+        }
+    }
+
+    pub fn add(&self, handle: Handle, vnode: Vnode, is_directory: bool, flags: OpenFlags, uid: u32) -> Fh {
+        self.last.update(|last| Fh(last.0 + 1));
+        let fh = self.last.get();
+        self.open.borrow_mut().insert(fh, (OpenHandle { fh, vnode, is_directory, flags, uid }, Some(handle)));
+        fh
+    }
+
+    pub fn remove(&self, fh: Fh) {
+        let removed = self.open.borrow_mut().remove(&fh);
+        if let Some((open, Some(handle))) = removed {
+            self.close(open, handle);
+        }
+    }
+
+    /// The client's handle for one of the kernel's.
+    pub async fn resolve(&self, fh: Fh) -> Result<Handle> {
+        loop {
+            let (open, handle) = *self.open.borrow().get(&fh).ok_or(larkfs_fs::Error::BadHandle)?;
+            if let Some(handle) = handle {
+                return Ok(handle);
+            }
+            let handle = Box::pin(self.open_again(open)).await?;
+            match self.open.borrow_mut().get_mut(&fh) {
+                Some((_, vacant @ None)) => *vacant = Some(handle),
+                _ => self.close(open, handle),
+            }
+        }
+    }
+
+    async fn open_again(&self, open: OpenHandle) -> larkfs_fs::Result<Handle> {
+        match open.flags.access {
+            _ if open.is_directory => self.client.opendir(open.vnode.ino()).await,
+            AccessMode::ReadOnly => self.client.open(open.vnode.ino(), Access::Read).await,
+            _ => self.client.open(open.vnode.ino(), Access::Write).await,
+        }
+    }
+
+    fn close(&self, open: OpenHandle, handle: Handle) {
+        if open.is_directory { self.client.releasedir(handle) } else { self.client.release(handle) }
+    }
+}

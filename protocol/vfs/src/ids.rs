@@ -1,0 +1,43 @@
+//! The numbers by which the kernel names things.
+
+use larkfs_base::Ino;
+
+/// One of the kernel's inodes, with its own attributes and pages. FUSE calls this a node id.
+///
+/// It is the inode number, with an **alias** in bits that no inode number uses. So it means the same to a restarted node,
+/// and on every machine. The alias is zero unless the kernel must take one file for two, as after a file is fenced.
+#[derive(Debug, Clone, Copy, PartialEq, Eq, PartialOrd, Ord, Hash)]
+pub struct Vnode(pub u64);
+
+impl Vnode {
+    pub const ROOT: Vnode = Vnode(Ino::ROOT.0);
+    pub const ALIASES: u8 = 16;
+    const ALIAS_SHIFT: u32 = 44;
+    const ALIAS_MASK: u64 = (Self::ALIASES as u64 - 1) << Self::ALIAS_SHIFT;
+
+    pub fn new(ino: Ino, alias: u8) -> Vnode {
+        assert!(ino.0 & Self::ALIAS_MASK == 0 && alias < Self::ALIASES, "{ino} has no alias {alias}");
+        Vnode(ino.0 | u64::from(alias) << Self::ALIAS_SHIFT)
+    }
+
+    pub fn ino(self) -> Ino {
+        Ino(self.0 & !Self::ALIAS_MASK)
+    }
+
+    pub fn alias(self) -> u8 {
+        ((self.0 & Self::ALIAS_MASK) >> Self::ALIAS_SHIFT) as u8
+    }
+}
+
+/// An open file or directory.
+#[derive(Debug, Clone, Copy, PartialEq, Eq, PartialOrd, Ord, Hash)]
+pub struct Fh(pub u64);
+
+impl Fh {
+    /// Of every file that an errand opens.
+    pub const OF_ERRANDS: Fh = Fh(0);
+}
+
+/// An **errand** is a system call that the node makes on its own mount. The requests that it causes carry this number.
+#[derive(Debug, Clone, Copy, PartialEq, Eq, PartialOrd, Ord, Hash)]
+pub struct ErrandId(pub u64);
