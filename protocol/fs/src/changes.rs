@@ -18,11 +18,11 @@ use larkfs_meta::{
 
 use self::first_writer::Homes;
 use crate::files::buffer::Batch;
-use crate::files::{File, OpenFiles, Reading};
+use crate::files::{File, OpenFiles, Reading, User};
 use crate::metadata::Metadata;
-use crate::session::{Author, Order, Session, Waiter};
+use crate::session::{Order, Session, Waiter};
 use crate::writer::Writer;
-use crate::{Error, Handle, Named, Result, Stat};
+use crate::{Access, Error, Handle, Result};
 
 /// Makes changes to names and attributes.
 #[derive(Clone)]
@@ -32,6 +32,7 @@ pub(crate) struct Changes {
     metadata: Metadata,
     writer: Writer,
     homes: Rc<Cell<Homes>>,
+    user: Option<User>,
     caller: Option<Rc<Caller>>,
 }
 
@@ -43,23 +44,20 @@ impl Changes {
             metadata: metadata.clone(),
             writer: writer.clone(),
             homes: Rc::default(),
+            user: None,
             caller: None,
         }
     }
 
-    pub fn on_behalf_of(&self, caller: Option<Rc<Caller>>) -> Changes {
-        Changes { caller, ..self.clone() }
-    }
-
-    pub fn by(&self, author: Option<Author>) -> Changes {
-        Changes { session: self.session.by(author), ..self.clone() }
+    pub fn on_behalf_of(&self, user: Option<User>, caller: Option<Rc<Caller>>) -> Changes {
+        Changes { user, caller, ..self.clone() }
     }
 
     fn order(&self, shard: ShardId, change: Change, touches: Vec<Token>) -> Order {
         Order { caller: self.caller.clone(), ..Order::new(shard, change, touches) }
     }
 
-    pub async fn make(&self, dir: Ino, name: &[u8], inode: NewInode) -> Result<Named> {
+    pub async fn make(&self, dir: Ino, name: &[u8], inode: NewInode) -> Result<Attr> {
         let name = Name::new(name)?;
         self.require_room_to_create().await?;
         let kind = inode.kind;
@@ -69,7 +67,7 @@ impl Changes {
         };
         let attr =
             if kind == Kind::Directory { self.with_home(dir, make).await? } else { make(None).await? };
-        Ok(self.named(attr))
+        Ok(self.session.newest(attr))
     }
 
     pub async fn create(
@@ -77,18 +75,18 @@ impl Changes {
         dir: Ino,
         name: &[u8],
         inode: NewInode,
-        writable: bool,
-    ) -> Result<(Named, Handle)> {
+        access: Access,
+    ) -> Result<(Attr, Handle)> {
         let name = Name::new(name)?;
         self.require_room_to_create().await?;
-        let change = Change::Create { dir, name: name.clone(), inode, home: None, opens: writable };
+        let change = Change::Create { dir, name: name.clone(), inode, home: None, opens: access.can_write() };
         let changes = self.clone();
         let created = self.session.run_for_caller(async move |waiter| {
             let _creating = changes.files.begin_creating();
             let lease = changes.session.wait_for_lease().await.id;
             let attr = attr_after(changes.change_names(change, waiter).await?)?;
             let open = changes.files.count_open(attr.ino);
-            let stay = writable.then(|| changes.session.note_listed_at_birth(&open.file, lease));
+            let stay = access.can_write().then(|| changes.session.note_listed_at_birth(&open.file, lease));
             Ok::<_, Error>((attr, Reading::new(&open.file), open, stay))
         });
         let (attr, reading, open, _stay) = created.await?;
@@ -96,10 +94,10 @@ impl Changes {
         if self.session.cached_inode(attr.ino, None).is_none() {
             let _it_was_made_all_the_same = self.session.confirm_open(&open).await;
         }
-        Ok((self.named(attr), self.session.add_handle(open, reading, writable)))
+        Ok((self.session.newest(attr), self.files.add_handle(open, reading, access, self.user)))
     }
 
-    pub async fn link(&self, target: Ino, dir: Ino, name: &[u8]) -> Result<Named> {
+    pub async fn link(&self, target: Ino, dir: Ino, name: &[u8]) -> Result<Attr> {
         let name = Name::new(name)?;
         self.session.require_shards().await?;
         self.vouch_for_file(target).await?;
@@ -113,11 +111,7 @@ impl Changes {
             }
             done => done?,
         };
-        let stat = match self.files.has_writes(target) {
-            true => self.metadata.getattr(target).await?,
-            false => self.session.shown(attr_after(done)?).await,
-        };
-        Ok(self.named(stat.attr))
+        self.metadata.with_own_writes(attr_after(done)?).await
     }
 
     pub async fn unlink(&self, dir: Ino, name: &[u8]) -> Result<Option<Unlinked>> {
@@ -173,12 +167,12 @@ impl Changes {
         }
     }
 
-    pub async fn setattr_through(&self, handle: Handle, set: SetAttr) -> Result<Stat> {
+    pub async fn setattr_through(&self, handle: Handle, set: SetAttr) -> Result<Attr> {
         let ino = self.writer.writable(handle)?.ino;
         self.change_attrs(ino, set).await
     }
 
-    pub async fn setattr(&self, ino: Ino, set: SetAttr) -> Result<Stat> {
+    pub async fn setattr(&self, ino: Ino, set: SetAttr) -> Result<Attr> {
         self.session.require_shards().await?;
         let changed = async {
             if let (Some(file), Some(_)) = (self.files.file(ino), set.size) {
@@ -194,33 +188,28 @@ impl Changes {
 
     /// A shell opens a lock file with `O_TRUNC` before it waits for the lock. So a neighbour's lost lock refuses that only
     /// if there are bytes to be cut off.
-    async fn touch_if_empty(&self, ino: Ino, set: SetAttr) -> Result<Stat> {
-        let if_empty = |stat: Stat| if stat.attr.size == 0 { Ok(stat) } else { Err(Error::LockLost) };
+    async fn touch_if_empty(&self, ino: Ino, set: SetAttr) -> Result<Attr> {
+        let if_empty = |attr: Attr| if attr.size == 0 { Ok(attr) } else { Err(Error::LockLost) };
         if_empty(self.metadata.getattr(ino).await?)?;
         let mtime = Some(self.session.host().wall_clock());
-        let stat = self.change_attrs(ino, SetAttr { size: None, mtime, is_touch: true, ..set }).await?;
-        // The kernel always keeps the size that a truncation returns.
-        if_empty(stat).inspect(|_| _ = self.files.file(ino).inspect(|file| file.kernel_size.set(0)))
+        if_empty(self.change_attrs(ino, SetAttr { size: None, mtime, is_touch: true, ..set }).await?)
     }
 
-    async fn change_attrs(&self, ino: Ino, set: SetAttr) -> Result<Stat> {
+    async fn change_attrs(&self, ino: Ino, set: SetAttr) -> Result<Attr> {
         // Earlier stores would set the time again when they are written.
         if set.mtime.is_some() && set.size.is_none() {
             self.writer.collect_stores(ino).await;
         }
         let open = self.files.count_open(ino);
-        self.session.check_author()?;
+        self.session.check_user(self.user)?;
         let lock_losses = open.file.lock_losses.get();
-        let truncations = u32::from(set.size.is_some());
-        open.file.truncations.update(|count| count + truncations);
-        open.file.writes.update(|writes| writes + u64::from(truncations));
-        let open =
-            scopeguard::guard(open, move |open| open.file.truncations.update(|count| count - truncations));
-        let changed = match self.writer.commit_writes_then(&open.file, set, self.caller.clone()).await {
-            // Emptying a file must work on a full cluster, and makes its writes moot.
-            Err(Error::NoSpace) if set.size == Some(0) => None,
-            committed => committed?,
-        };
+        open.file.writes.update(|writes| writes + u64::from(set.size.is_some()));
+        let changed =
+            match self.writer.commit_writes_then(&open.file, set, self.user, self.caller.clone()).await {
+                // Emptying a file must work on a full cluster, and makes its writes moot.
+                Err(Error::NoSpace) if set.size == Some(0) => None,
+                committed => committed?,
+            };
         let attr = match changed {
             Some(attr) => attr,
             None => {
@@ -234,21 +223,10 @@ impl Changes {
         if set.is_touch {
             self.files.note_write(&self.files.count_open(ino).file);
         }
-        if set.size.is_some() {
-            // The kernel always keeps the size that a truncation returns.
-            if let Some(file) = self.files.file(ino) {
-                file.kernel_size.set(attr.size);
-                file.buffer.borrow_mut().note_truncation(attr.size);
-            }
+        if let Some(file) = self.files.file(ino).filter(|_| set.size.is_some()) {
+            file.buffer.borrow_mut().note_truncation(attr.size);
         }
-        let answer = async {
-            match (self.files.has_writes(ino), set.size) {
-                (true, _) => self.metadata.getattr(ino).await,
-                (false, Some(_)) => Ok(self.session.stat(attr)),
-                (false, None) => Ok(self.session.shown(attr).await),
-            }
-        };
-        self.session.finish_change(ino, answer).await
+        self.metadata.with_own_writes(attr).await
     }
 
     async fn submit_attrs(
@@ -264,7 +242,7 @@ impl Changes {
         let turn = if set.must_reach_kernels() { None } else { Some(file.take_turn().await) };
         let stuck = file.buffer.borrow().stuck().filter(|_| empties);
         if let (None, Some(error)) = (&turn, stuck) {
-            self.session.give_up_writes(file, error);
+            self.session.fence(file, error);
         }
         // Writes that wait for room are dropped only once the file has been emptied, since that may yet fail.
         let moot = stuck.map(|_| {
@@ -276,7 +254,7 @@ impl Changes {
         let order = self.order(ino.shard(), Change::SetAttr { ino, set }, vec![Token::Inode(ino)]);
         let (order, contents) =
             (Order { waiter: Some(waiter.clone()), ..order }, set.size.map(|_| (&**file, lock_losses)));
-        let outcome = self.session.submit_unless_lock_lost(order, contents).await.outcome;
+        let outcome = self.session.submit_unless_lock_lost(order, self.user, contents).await.outcome;
         if empties && matches!(outcome, Ok(Done::Inode(_))) {
             let is_kept = |batch: &Batch| batch.sent || batch.is_tentative() || Some(batch.number) > moot;
             file.buffer.borrow_mut().batches.retain(is_kept);
@@ -285,9 +263,6 @@ impl Changes {
         }
         // A manager recalls no pages from the node that made the change.
         self.session.let_go(set.size.map(|_| Token::Pages(ino)).into_iter().collect());
-        if waiter.has_gone() && matches!(outcome, Ok(Done::Inode(_))) {
-            self.session.make_up_for_answer(ino);
-        }
         attr_after(outcome?)
     }
 
@@ -307,9 +282,9 @@ impl Changes {
         }
         let change = Change::SetXattr { ino, name: Bytes::copy_from_slice(name), value, mode };
         let order = self.order(ino.shard(), change, vec![Token::Inode(ino)]);
-        let session = self.session.clone();
+        let (session, user) = (self.session.clone(), self.user);
         let submit = async move |waiter| {
-            session.submit_unless_lock_lost(Order { waiter: Some(waiter), ..order }, None).await.outcome
+            session.submit_unless_lock_lost(Order { waiter: Some(waiter), ..order }, user, None).await.outcome
         };
         unless_withdrawn(self.session.run_for_caller(submit).await?).map(drop)
     }
@@ -352,7 +327,7 @@ impl Changes {
             began.push(ticket);
         }
         let order = Order { waiter: Some(waiter), ..self.order(shard, change, touches) };
-        let answer = self.session.submit_unless_lock_lost(order, None).await;
+        let answer = self.session.submit_unless_lock_lost(order, self.user, None).await;
         if let Ok(Done::Unlinked(Unlinked { ino, links_left: 0 })) = answer.outcome {
             self.files.lost.forget(ino, self.files.lost.latest());
         }
@@ -377,10 +352,6 @@ impl Changes {
             self.metadata.note_change(dir, names_in(dir), dir_attr);
         }
         unless_withdrawn(answer.outcome?)
-    }
-
-    fn named(&self, attr: Attr) -> Named {
-        Named { stat: if self.files.has_writes(attr.ino) { Stat { attr } } else { self.session.stat(attr) } }
     }
 }
 

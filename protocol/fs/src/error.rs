@@ -13,7 +13,7 @@ pub enum Error {
     TooFewNodes,
     #[error("this node was away for too long and lost a lock on the file, with any writes under it")]
     LockLost,
-    #[error("this node was away for too long, and dropped writes whose program had gone")]
+    #[error("writes to the file could not be saved")]
     WritesLost,
     #[error("part of the file is lost")]
     DataLost,

@@ -7,7 +7,6 @@ pub mod buffer;
 mod held_locks;
 mod log_frames;
 mod lost_writes;
-pub mod sources;
 pub mod stores;
 
 use std::cell::{Cell, RefCell};
@@ -22,16 +21,32 @@ use larkfs_meta::{LockOwner, Token};
 
 use self::buffer::Buffer;
 use self::held_locks::HeldLocks;
-pub(crate) use self::held_locks::{Holder, Holding, User};
+pub(crate) use self::held_locks::{Holding, Sharer};
 use self::log_frames::LogFrames;
 use self::lost_writes::{LossNumber, LostWrites, Untold};
-use self::sources::Sources;
 use crate::session::Listing;
-use crate::{Error, Handle, Result};
+use crate::{Access, Error, Handle, Result};
 
 /// No real bound: it makes a budget into a lock for many readers or one writer.
 const LOOKS_AT_ONCE_MAX: usize = 1 << 20;
 const SEGMENTS_IN_FLIGHT_PER_FILE_MAX: usize = 8;
+
+/// A user of this machine, by uid.
+#[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
+pub(crate) struct User(pub u32);
+
+impl User {
+    pub const ROOT: User = User(0);
+
+    /// Root counts as every user: it takes locks for programs that run as others, and `sudo` does the reverse.
+    pub fn counts_as(self, other: User) -> bool {
+        self == other || self == User::ROOT || other == User::ROOT
+    }
+
+    pub fn is_among(self, users: &BTreeSet<User>) -> bool {
+        users.iter().any(|&other| self.counts_as(other))
+    }
+}
 
 /// The files that are open on this node. It makes no calls: the other parts of the client all build on it.
 #[derive(Clone, Default)]
@@ -55,33 +70,15 @@ pub(crate) struct File {
     pub ino: Ino,
     opens: Cell<usize>,
     pub readers: Cell<usize>,
-    /// While it has readers, the kernel takes it to be at least this long, or is being made to.
-    pub kernel_size: Cell<u64>,
     pub handles: RefCell<BTreeSet<Handle>>,
     pub buffer: RefCell<Buffer>,
     /// Notified when the buffer changes, or somebody wants it committed.
     pub changed: Signal,
     /// How many commits have been answered.
     pub commits: Cell<u64>,
-    /// How many of those have been applied.
-    pub saves: Cell<u64>,
-    /// A commit that has been sent is withdrawn once this is replaced.
-    pub commit_waiter: RefCell<Rc<()>>,
-    pub truncations: Cell<u32>,
     /// How many writes it has been given. Its creation and its truncations count too.
     pub writes: Cell<u64>,
     pub listing: Listing,
-    /// Whether a page has been filled over buffered stores. A later store to it may be newer than another node's save.
-    pub has_shown_stores: Cell<bool>,
-    /// Whether the kernel's write-backs may be held until they are saved (see `Writer::save_stores`).
-    pub is_unattended: Cell<bool>,
-    /// How many of those saves have kept a drop waiting for too long.
-    pub slow_saves: Cell<u32>,
-    /// The count of `commits` after the last that did not wait for other nodes' pages, and how far those have gone since.
-    pub drops_owed: Cell<u64>,
-    pub drops_done: Cell<u64>,
-    /// Whether a task counts the file as open until they have.
-    pub is_kept_for_drops: Cell<bool>,
     /// How many write-backs have changed no byte, and for how many of those the file has been given new times since.
     pub stamps_owed: Cell<u64>,
     pub stamps_done: Cell<u64>,
@@ -90,17 +87,8 @@ pub(crate) struct File {
     /// Whether a task is seeing to the new times, and the turn that each such commit takes.
     pub is_being_stamped: Cell<bool>,
     pub stamping: Budget,
-    /// Whether the kernel has been told to give back pages that it was lent. Otherwise it is at most being told of a size.
+    /// Whether the kernel has been given any of its pages, so that a mapping may be in use.
     pub has_had_pages: Cell<bool>,
-    /// Whether the kernel may still have pages from an earlier lease.
-    pub has_earlier_pages: Cell<bool>,
-    /// Whether a program that could have stored to those had been killed when the present lease began.
-    pub had_killed_mapper: Cell<bool>,
-    /// See [`Attr::emptyings`](larkfs_meta::Attr::emptyings). No page is from a later version.
-    pub emptyings_at_fill: Cell<Option<u32>>,
-    /// Of all its pages, and of those from before the present lease.
-    pub sources: RefCell<Rc<Sources>>,
-    pub earlier_sources: RefCell<Rc<Sources>>,
     /// The same count, as of this node's latest buffered write, if a token vouched for it then.
     pub emptyings_at_write: Cell<Option<u32>>,
     /// The lease that was valid at that write, if any.
@@ -123,8 +111,6 @@ pub(crate) struct File {
     pub releases: Cell<usize>,
     /// How often a lock has been lost that changes to the file's contents may have relied on.
     pub lock_losses: Cell<u64>,
-    /// When stores to its mappings were last dropped. Moments are numbered like handles.
-    pub stores_dropped_at: Cell<u64>,
 }
 
 impl File {
@@ -136,10 +122,6 @@ impl File {
     /// The whole gate, for a commit.
     pub async fn take_turn(&self) -> Permit {
         self.gate.take(LOOKS_AT_ONCE_MAX).await
-    }
-
-    pub fn owes_drops(&self) -> bool {
-        self.drops_owed.get() > self.drops_done.get()
     }
 
     pub fn owes_stamp(&self) -> bool {
@@ -187,33 +169,17 @@ impl Drop for Reading {
 /// One handle on a file.
 pub(crate) struct OpenFile {
     pub open: Open,
-    pub writable: bool,
+    pub access: Access,
+    /// Who opened it, unless the node did.
+    pub user: Option<User>,
     /// The file's count of `writes` when it was opened.
     pub writes_before: u64,
     /// A write-only handle counts too, since the kernel places its appends by the size.
     _reading: Reading,
-    /// The thread that opened it, and the last one to have closed a descriptor of it.
-    pub opener: Option<u32>,
-    pub closer: Cell<Option<u32>>,
-    /// Whether the process that opened it has closed a descriptor of it, and so may have none left.
-    pub is_closed_by_opener: Cell<bool>,
-    /// The process that opened it. That may outlive the thread.
-    pub process: Cell<Option<u32>>,
-    /// See [`Kernel::birth`](crate::Kernel::birth).
-    pub birth: Cell<Option<u64>>,
-    /// The process of each thread that has written through it since a descriptor of it was last closed.
-    pub writers: RefCell<BTreeMap<u32, Option<u32>>>,
-    /// Whether stores to a mapping of the file have been dropped while it was open: with a lock, or at all if it
-    /// `shares_memory`.
-    pub has_lost_stores: Cell<bool>,
-    /// Whether it has been granted the lock that SQLite and LMDB hold on the memory that their programs share.
-    pub shares_memory: Cell<bool>,
-    /// Whether late stores that it may have made have been dropped. Each `close` fails until an `fsync` has said so.
-    pub has_lost_late_stores: Cell<bool>,
     /// The last owner to have locked through it.
     pub locker: Cell<Option<LockOwner>>,
     /// Whom its program found when it last asked whether a database that shares memory had other users.
-    pub found_user: Cell<Option<User>>,
+    pub found_user: Cell<Option<Sharer>>,
     pub log_frames: RefCell<LogFrames>,
     /// Why writes that it may have made were given up. Every later write, `fsync` and `close` fails.
     pub failure: Cell<Option<Error>>,
@@ -247,10 +213,19 @@ impl OpenFile {
 }
 
 impl OpenFiles {
-    /// A mapping keeps its handle open.
+    /// The handles that may have a mapping which can be stored to. A mapping keeps its handle open.
+    pub fn mappers(&self, file: &File) -> Vec<Rc<OpenFile>> {
+        let mut handles = self.handles_of(file);
+        handles.retain(|opened| opened.access == Access::ReadWrite && opened.failure.get().is_none());
+        handles
+    }
+
     pub fn may_be_mapped_for_writing(&self, ino: Ino) -> bool {
-        let is_writable = |&handle: &Handle| self.opened(handle).is_ok_and(|opened| opened.writable);
-        self.file(ino).is_some_and(|file| file.handles.borrow().iter().any(is_writable))
+        self.file(ino).is_some_and(|file| !self.mappers(&file).is_empty())
+    }
+
+    pub fn is_open_for_writing(&self, file: &File) -> bool {
+        self.handles_of(file).iter().any(|opened| opened.access.can_write())
     }
 
     pub fn count_open(&self, ino: Ino) -> Open {
@@ -258,33 +233,18 @@ impl OpenFiles {
             ino,
             opens: Cell::new(0),
             readers: Cell::new(0),
-            kernel_size: Cell::new(0),
             handles: RefCell::default(),
             buffer: RefCell::default(),
             changed: Signal::default(),
             commits: Cell::new(0),
-            saves: Cell::new(0),
-            commit_waiter: RefCell::default(),
-            truncations: Cell::new(0),
             writes: Cell::new(0),
             listing: Listing::default(),
-            has_shown_stores: Cell::new(false),
-            is_unattended: Cell::new(false),
-            slow_saves: Cell::new(0),
-            drops_owed: Cell::new(0),
-            drops_done: Cell::new(0),
-            is_kept_for_drops: Cell::new(false),
             stamps_owed: Cell::new(0),
             stamps_done: Cell::new(0),
             stamp_owed_since: Cell::new(None),
             is_being_stamped: Cell::new(false),
             stamping: Budget::new(1),
             has_had_pages: Cell::new(false),
-            has_earlier_pages: Cell::new(false),
-            had_killed_mapper: Cell::new(false),
-            emptyings_at_fill: Cell::new(None),
-            sources: RefCell::default(),
-            earlier_sources: RefCell::default(),
             emptyings_at_write: Cell::new(None),
             lease_at_write: Cell::new(None),
             gate: Budget::new(LOOKS_AT_ONCE_MAX),
@@ -297,7 +257,6 @@ impl OpenFiles {
             is_reclaiming: Cell::new(false),
             releases: Cell::new(0),
             lock_losses: Cell::new(0),
-            stores_dropped_at: Cell::new(0),
         };
         let file = self.table.borrow_mut().by_ino.entry(ino).or_insert_with(|| Rc::new(new())).clone();
         file.opens.update(|opens| opens + 1);
@@ -310,23 +269,15 @@ impl OpenFiles {
         Handle(files.last_number)
     }
 
-    pub fn add_handle(&self, open: Open, reading: Reading, writable: bool, opener: Option<u32>) -> Handle {
+    pub fn add_handle(&self, open: Open, reading: Reading, access: Access, user: Option<User>) -> Handle {
         let handle = self.new_handle();
         open.file.handles.borrow_mut().insert(handle);
         let opened = OpenFile {
             writes_before: open.file.writes.get(),
             open,
-            writable,
+            access,
             _reading: reading,
-            opener,
-            closer: Cell::new(None),
-            is_closed_by_opener: Cell::new(false),
-            process: Cell::new(None),
-            birth: Cell::new(None),
-            writers: RefCell::default(),
-            has_lost_stores: Cell::new(false),
-            shares_memory: Cell::new(false),
-            has_lost_late_stores: Cell::new(false),
+            user,
             locker: Cell::new(None),
             found_user: Cell::new(None),
             log_frames: RefCell::default(),
@@ -355,11 +306,6 @@ impl OpenFiles {
 
     pub fn handles_of(&self, file: &File) -> Vec<Rc<OpenFile>> {
         file.handles.borrow().iter().filter_map(|&handle| self.opened(handle).ok()).collect()
-    }
-
-    /// Whether a mapping of the file would go back in time if its pages were filled again.
-    pub fn has_lost_stores(&self, file: &File) -> bool {
-        self.handles_of(file).iter().any(|it| it.has_lost_stores.get())
     }
 
     /// A program that writes or touches a file after an `fsync` has reported its loss is mending it. But while a handle that has lost
@@ -398,22 +344,8 @@ impl OpenFiles {
         self.file(ino).is_some_and(|file| !file.buffer.borrow().batches.is_empty())
     }
 
-    /// Whether the kernel must keep the file's pages until a change has been answered, which may be waiting for their drop.
-    pub fn keeps_pages(&self, ino: Ino) -> bool {
-        self.is_truncating(ino) || self.file(ino).is_some_and(|file| file.slow_saves.get() > 0)
-    }
-
-    pub fn is_truncating(&self, ino: Ino) -> bool {
-        self.file(ino).is_some_and(|file| file.truncations.get() > 0)
-    }
-
     pub fn is_read(&self, ino: Ino) -> bool {
         self.file(ino).is_some_and(|file| file.readers.get() > 0)
-    }
-
-    /// Whether the kernel has yet to be made to read a file as far as `size`.
-    pub fn is_behind(&self, ino: Ino, size: u64) -> bool {
-        self.file(ino).is_some_and(|file| file.readers.get() > 0 && file.kernel_size.get() < size)
     }
 
     pub fn in_shard(&self, shard: ShardId) -> Vec<Ino> {

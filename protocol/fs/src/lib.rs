@@ -1,4 +1,4 @@
-//! The file system as calls. FUSE and the simulator both sit on this.
+//! The file system as calls. It knows files, handles and users, and nothing of processes.
 //!
 //! Any call may be dropped at any `await`: a change is then made whole or not at all. The permission to look at a
 //! file or to open it is the caller's to check. For changes, see [`Client::on_behalf_of`].
@@ -35,12 +35,10 @@ mod writer;
 
 pub use client::Client;
 pub use error::{Error, Result};
-pub use kernel::{Claim, Forgetting, Kernel, NoKernel};
+pub use kernel::{Forgetting, Kernel, NoKernel};
 pub use larkfs_meta::{
     ACCESS_ACL, Attr, CAPABILITY_XATTR, Caller, Capability, Entry, Kind, Lock, LockFamily, LockOwner,
     MappedIds, Name, NewInode, Refusal, Revocation, SetAttr, Unlinked, XattrMode, Xattrs,
 };
-pub use reader::LongRead;
 pub use session::MOVES_ANNOUNCED_FOR;
-pub use types::{Access, Allocate, DirEntry, Handle, Lookup, Named, Place, Seek, Stat, Usage};
-pub use writer::Reservation;
+pub use types::{Access, Allocate, DirEntry, Handle, Place, Saving, Seek, Usage};

@@ -16,12 +16,12 @@ use futures::future::join_all;
 use larkfs_base::{Ino, LeaseId, NodeId};
 use larkfs_meta::{Answer, Change, Done, Found, Lock, LockFamily, LockOwner, Query, Refusal};
 
-use self::shared_memory::{note_grant, note_question};
+use self::shared_memory::note_question;
 use self::waits::Waits;
-use crate::files::{File, Holder, Holding, OpenFile, OpenFiles};
+use crate::files::{File, Holding, OpenFile, OpenFiles, User};
 use crate::metadata::Metadata;
 use crate::reader::Reader;
-use crate::session::{Author, Order, Session};
+use crate::session::{Order, Session};
 use crate::writer::Writer;
 use crate::{Error, Handle, Result};
 
@@ -57,19 +57,15 @@ impl Locks {
         locks
     }
 
-    pub fn by(&self, thread: Option<u32>) -> Locks {
-        Locks { session: self.session.by(thread.map(Author::Thread)), ..self.clone() }
-    }
-
     /// Fails with `Locked` if another owner is in the way.
-    pub async fn try_lock(&self, handle: Handle, lock: Lock) -> Result<()> {
+    pub async fn try_lock(&self, handle: Handle, lock: Lock, user: User) -> Result<()> {
         let opened = self.files.opened(handle)?;
         if lock.range.is_empty() {
             return Err(Refusal::Invalid.into());
         }
         let (reply, outcome) = oneshot::channel();
         opened.file().lock_attempts.borrow_mut().push(lock.owner);
-        self.session.host().spawn(self.clone().lock_for(reply, handle, opened, lock));
+        self.session.host().spawn(self.clone().lock_for(reply, handle, opened, lock, user));
         outcome.await.unwrap_or(Err(Error::BadHandle))
     }
 
@@ -146,11 +142,6 @@ impl Locks {
         Ok(conflict)
     }
 
-    /// Fails if `owner` has lost a lock on the file, and has not given that lock up since.
-    pub fn check_owner(&self, file: &File, owner: LockOwner) -> Result<()> {
-        if file.locks.borrow().has_lost(owner) { Err(Error::LockLost) } else { Ok(()) }
-    }
-
     async fn await_own_locks(&self, file: &File) -> LeaseId {
         self.session.await_locks(Some(file), &Default::default()).await
     }
@@ -170,6 +161,7 @@ impl Locks {
         handle: Handle,
         opened: Rc<OpenFile>,
         lock: Lock,
+        user: User,
     ) {
         let file = opened.file();
         scopeguard::defer! {
@@ -181,7 +173,7 @@ impl Locks {
         if reply.is_canceled() {
             return;
         }
-        let taken = self.take_lock(handle, &opened, &lock).await.inspect(|_| note_grant(&opened, &lock));
+        let taken = self.take_lock(handle, &opened, &lock, user).await;
         let (outcome, new) = match taken {
             Ok(new) if new.is_empty() => (Ok(()), new),
             Ok(new) => (self.check_one_machine(handle, &opened, &lock).await, new),
@@ -206,14 +198,20 @@ impl Locks {
         }
     }
 
-    async fn take_lock(&self, handle: Handle, opened: &OpenFile, lock: &Lock) -> Result<Vec<Range<u64>>> {
+    async fn take_lock(
+        &self,
+        handle: Handle,
+        opened: &OpenFile,
+        lock: &Lock,
+        user: User,
+    ) -> Result<Vec<Range<u64>>> {
         let (file, ino) = (opened.file(), opened.file().ino);
         // Turning an exclusive lock into a shared one lets others read.
         let is_weakened =
             |it: &&Holding| !lock.exclusive && it.within(&lock.range).any(|held| held.exclusive);
-        let weakened = file.locks.borrow().of(lock.owner).filter(is_weakened).map(|holding| holding.holder);
+        let weakened = file.locks.borrow().of(lock.owner).filter(is_weakened).map(|holding| holding.user);
         match weakened {
-            Some(holder) => self.save_changes_of(holder, false).await?,
+            Some(user) => self.save_changes_of(user, ino, false).await?,
             None => match self.writer.commit_writes(ino).await {
                 // If any of those writes were this handle's, it fails below.
                 Err(Error::LockLost) => {}
@@ -224,20 +222,23 @@ impl Locks {
             let lease = self.await_own_locks(file).await;
             let _turn = file.lock_calls.take(1).await;
             opened.check()?;
-            self.check_owner(file, lock.owner)?;
-            self.check_neighbours(file, lock)?;
+            if file.locks.borrow().has_lost(lock.owner) {
+                return Err(Error::LockLost);
+            }
+            // The manager has forgotten a lost lock, but its owner has not. So this node keeps its other programs out itself.
+            if file.locks.borrow().lost_in_the_way(lock).is_some() {
+                return Err(Refusal::Locked.into());
+            }
             let order = Order::new(ino.shard(), Change::Lock { ino, lock: lock.clone() }, Vec::new());
             let done = self.session.submit(Order { only_under: Some(lease), ..order }).await.outcome?;
             let Done::Locked { displaced } = done else { continue };
             self.session.note_displaced(&displaced);
-            self.session.await_news_of_ends(&displaced).await;
             // A lock goes with the lease that it was taken under, also if that is about to end for an earlier lapse.
             if self.session.view().confirm_lease(lease).await && self.session.lease() == Some(lease) {
-                let holding = self.session.new_holding(lease, handle, opened, lock);
+                let holding = Holding::new(lease, handle, user);
                 let new = file.locks.borrow_mut().add(holding, lock.clone());
-                self.session.note_locks(file);
+                self.session.note_change_of_locks();
                 self.waits.note_locks(file, lock.owner);
-                self.session.note_earlier_openers(file, lock.owner).await;
                 return Ok(new);
             }
             // The manager gives back no more than it has on record.
@@ -250,59 +251,29 @@ impl Locks {
         }
     }
 
-    /// The manager has forgotten a lost lock, but its owner has not. So this node keeps its other programs out itself.
-    fn check_neighbours(&self, file: &File, lock: &Lock) -> Result<()> {
-        let locks = file.locks.borrow();
-        if locks.lost_in_the_way(lock).is_some() {
-            return Err(Refusal::Locked.into());
-        }
-        // Those who share a lock often share a mapping too, and cannot with a program that has one on a dead mount.
-        let is_inherited = |holding: &Holding| holding.lease == LeaseId::default();
-        let mut inherited =
-            locks.all().filter(|(owner, it)| owner.family == lock.owner.family && is_inherited(it));
-        if inherited.any(|(_, it)| it.within(&lock.range).next().is_some()) {
-            Err(Error::LockLost)
-        } else {
-            Ok(())
-        }
-    }
-
-    /// Waits for every change that has been made for `holder`, in any file. If the lock `is_going`, writes that find no
+    /// Saves the `locked` file, and every change that `user` has made to others. If the lock `is_going`, writes that find no
     /// room are given up: they must not land later, under somebody else's lock.
-    async fn save_changes_of(&self, holder: Holder, is_going: bool) -> Result<()> {
-        // Whoever has the descriptor may unlock it, or close it last.
-        let holders = [holder, Holder { opener: self.session.process(), opener_birth: None, ..holder }];
-        self.session.await_changes_for(&holders).await;
+    async fn save_changes_of(&self, user: User, locked: Ino, is_going: bool) -> Result<()> {
+        self.session.await_changes_of(user).await;
         // A mapping is often an index, which programs read without the lock. So what it points to is saved first.
-        let written = self.save_writes_for(holder.ino, &holders, is_going).await;
-        let is_holders = |&ino: &Ino| ino == holder.ino || self.session.may_have_mapped(ino, &holders);
-        let mapped = Vec::from_iter(self.writer.files_that_may_have_stores().filter(is_holders));
-        if mapped.is_empty() && self.writer.files_with_stores().is_empty() {
-            // The holder may have unmapped the file, so that nothing says any more whose stores they were.
-            self.writer.await_all_drops().await;
+        let written = self.save_writes_of(user, locked, is_going).await;
+        let is_mapper = |opened: &Rc<OpenFile>| opened.user.is_some_and(|it| it.counts_as(user));
+        let mut mapped = self.files.all();
+        mapped.retain(|file| self.files.mappers(file).iter().any(|it| file.ino == locked || is_mapper(it)));
+        if mapped.is_empty() {
             return written;
         }
-        join_all(mapped.into_iter().map(|ino| self.writer.collect_stores(ino))).await;
-        let stored = self.save_writes_for(holder.ino, &holders, is_going).await;
-        // Buffered stores do not say whose they are. So the others are saved too, though their failure is not reported.
-        join_all(self.writer.files_with_stores().into_iter().map(|ino| self.writer.commit_writes(ino))).await;
-        self.writer.await_all_drops().await;
-        written.and(stored)
+        join_all(mapped.iter().map(|file| self.writer.collect_stores(file.ino))).await;
+        written.and(self.save_writes_of(user, locked, is_going).await)
     }
 
-    async fn save_writes_for(&self, locked: Ino, holders: &[Holder], is_going: bool) -> Result<()> {
-        let mut files: Vec<_> =
-            self.writer.files_with_writes().into_iter().filter_map(|it| self.files.file(it)).collect();
-        files.retain(|file| {
-            file.ino == locked || self.session.acts_for(&file.buffer.borrow().authors(), holders)
-        });
-        let saves = files.iter().map(async |file| {
+    async fn save_writes_of(&self, user: User, locked: Ino, is_going: bool) -> Result<()> {
+        let files = self.writer.files_with_writes().into_iter().filter_map(|it| self.files.file(it));
+        let files = files.filter(|file| file.ino == locked || user.is_among(&file.buffer.borrow().users()));
+        let saves = files.map(async |file| {
             let committed = self.writer.commit_writes(file.ino).await;
             if let (true, Err(error @ (Error::NoSpace | Error::TooFewNodes))) = (is_going, committed) {
-                match file.ino == locked {
-                    true => self.session.give_up_writes(file, error),
-                    false => _ = self.session.forfeit_writes(file, holders, error),
-                }
+                self.session.fence(&file, error);
             }
             committed
         });
@@ -311,18 +282,19 @@ impl Locks {
 
     async fn give_up_lock(&self, file: &File, owner: LockOwner, range: Range<u64>) -> Result<()> {
         let is_held = |holding: &&Holding| holding.within(&range).next().is_some();
-        let Some(holder) = file.locks.borrow().of(owner).filter(is_held).map(|it| it.holder) else {
+        let Some(user) = file.locks.borrow().of(owner).filter(is_held).map(|it| it.user) else {
             return Ok(());
         };
         if self.session.has_locks_in_doubt(file) {
             self.await_own_locks(file).await;
         }
-        let mut saved = self.save_changes_of(holder, true).await;
+        let mut saved = self.save_changes_of(user, file.ino, true).await;
         let _turn = file.lock_calls.take(1).await;
         self.session.sync_lease();
         let held_under = file.locks.borrow().of(owner).filter(|it| !it.is_lost).map(|it| it.lease);
         let held_under = held_under.filter(|&lease| self.session.lease() == Some(lease));
-        if self.session.take_dropped_changes(file, owner) {
+        if file.locks.borrow_mut().of_mut(owner).is_some_and(|it| std::mem::take(&mut it.has_dropped_writes))
+        {
             saved = saved.and(Err(Error::LockLost));
         }
         // Under a later lease it is enough not to ask for the range again.
@@ -335,7 +307,7 @@ impl Locks {
         // Only a hole in the middle of a lock can be refused, so all of the range is still held.
         if unlocked != Err(Refusal::LocksFull) {
             file.locks.borrow_mut().remove(owner, &range);
-            self.session.note_locks(file);
+            self.session.note_change_of_locks();
             self.waits.note_locks(file, owner);
         }
         saved.and(unlocked.map_err(Error::from))
@@ -345,9 +317,8 @@ impl Locks {
         let file = opened.file();
         let _turn = file.locking.take(1).await;
         let owners = file.locks.borrow().owners_through(handle);
-        let locks = self.by(opened.closer.get());
         for owner in owners {
-            let _nobody_to_tell = locks.give_up_lock(file, owner, 0..u64::MAX).await;
+            let _nobody_to_tell = self.give_up_lock(file, owner, 0..u64::MAX).await;
         }
     }
 }

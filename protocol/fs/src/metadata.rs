@@ -14,7 +14,7 @@ use larkfs_meta::{
 use self::predict::Predictor;
 use crate::files::{Open, OpenFiles};
 use crate::session::{Page, Session, inode_in};
-use crate::{Error, Lookup, Named, Result, Stat};
+use crate::{Error, Result};
 
 const CACHED_PAGE_NAMES_MAX: usize = 1024;
 
@@ -31,22 +31,22 @@ impl Metadata {
         Metadata { files: files.clone(), session: session.clone(), predictor: Rc::default() }
     }
 
-    pub async fn lookup(&self, dir: Ino, name: &[u8]) -> Result<Lookup> {
+    pub async fn lookup(&self, dir: Ino, name: &[u8]) -> Result<Option<Attr>> {
         let name = Name::new(name)?;
         let mut vanished = None;
         loop {
             let (entry, attr) = self.entry(dir, &name).await?;
             let Some(entry) = entry else {
-                return Ok(Lookup::Absent);
+                return Ok(None);
             };
-            let stat = match attr.filter(|_| !self.files.has_writes(entry.ino)) {
-                Some(attr) => Ok(self.session.shown(attr).await),
+            let attr = match attr.filter(|_| !self.files.has_writes(entry.ino)) {
+                Some(attr) => Ok(self.session.newest(attr)),
                 None => self.getattr(entry.ino).await,
             };
-            match stat {
-                Ok(stat) if stat.attr.nlink > 0 => {
-                    self.predictor.borrow_mut().note_found(dir, &name, &stat.attr);
-                    return Ok(Lookup::Found(Named { stat }));
+            match attr {
+                Ok(attr) if attr.nlink > 0 => {
+                    self.predictor.borrow_mut().note_found(dir, &name, &attr);
+                    return Ok(Some(attr));
                 }
                 // The name has gone since, or leads elsewhere.
                 Ok(_) | Err(Error::Refused(Refusal::Stale)) if vanished.replace(entry) != Some(entry) => {}
@@ -56,21 +56,28 @@ impl Metadata {
         }
     }
 
-    pub async fn getattr(&self, ino: Ino) -> Result<Stat> {
+    pub async fn getattr(&self, ino: Ino) -> Result<Attr> {
         if !self.files.is_open(ino) {
             let attr = self.inode(ino, None).await?.attr;
             // It may have been opened and written meanwhile.
             if !self.files.has_writes(ino) {
-                return Ok(self.session.shown(attr).await);
+                return Ok(self.session.newest(attr));
             }
         }
         let Open { file, .. } = &self.files.count_open(ino);
-        let no_commit = file.hold_commits().await;
-        let mut stat = self.session.stat(self.inode(ino, None).await?.attr);
-        let committed_size = stat.attr.size;
-        file.buffer.borrow().count_into(&mut stat.attr);
-        drop(no_commit);
-        Ok(self.session.catch_up(stat, committed_size).await)
+        let _no_commit = file.hold_commits().await;
+        let mut attr = self.session.newest(self.inode(ino, None).await?.attr);
+        file.buffer.borrow().count_into(&mut attr);
+        Ok(attr)
+    }
+
+    /// The attributes that a change has returned, with the writes that have been buffered since.
+    pub async fn with_own_writes(&self, attr: Attr) -> Result<Attr> {
+        if self.files.has_writes(attr.ino) {
+            self.getattr(attr.ino).await
+        } else {
+            Ok(self.session.newest(attr))
+        }
     }
 
     pub async fn peek(&self, ino: Ino) -> Result<Attr> {
@@ -80,7 +87,6 @@ impl Metadata {
             let mut attr = self.inode(ino, None).await?.attr;
             if file.commits.get() == commits {
                 file.buffer.borrow().count_into(&mut attr);
-                file.kernel_size.update(|size| size.min(attr.size));
                 return Ok(attr);
             }
         }

@@ -151,10 +151,6 @@ impl Listings {
         Ok(handle)
     }
 
-    pub fn dir_of(&self, handle: Handle) -> Result<Ino> {
-        Ok(self.dirs.borrow().get(&handle).ok_or(Error::BadHandle)?.borrow().dir.file.ino)
-    }
-
     pub async fn readdir(&self, handle: Handle, offset: u64, limit: usize) -> Result<Vec<DirEntry>> {
         let open = self.dirs.borrow().get(&handle).cloned().ok_or(Error::BadHandle)?;
         let dir = open.borrow().dir.file.ino;

@@ -3,7 +3,6 @@
 //! The version is fixed first, under the lease. Stored bytes never change, so fetching them may take
 //! as long as it likes. If they have moved or cannot be reached, the read starts again.
 
-mod long_reads;
 mod next_files;
 mod pages;
 mod plan;
@@ -19,14 +18,12 @@ use larkfs_host::{Budget, Work};
 use larkfs_meta::{Data, Found, INLINE_BYTES_MAX, Purpose, Query, Refusal, SegmentState};
 use larkfs_store::{Depth, census};
 
-pub use self::long_reads::LongRead;
-use self::long_reads::Plans;
 use self::next_files::Sequences;
 pub(crate) use self::plan::Plan;
 use crate::files::buffer::Paint;
 use crate::files::{File, OpenFile, OpenFiles};
 use crate::metadata::Metadata;
-use crate::session::{Author, Session, Sight, inode_in};
+use crate::session::{Session, inode_in};
 use crate::traffic::Traffic;
 use crate::writer::Writer;
 use crate::{Error, Handle, Result, Seek};
@@ -75,7 +72,6 @@ pub(crate) struct Reader {
     traffic: Traffic,
     sequences: Rc<RefCell<Sequences>>,
     scans: Budget,
-    plans: Rc<RefCell<Plans>>,
 }
 
 impl Reader {
@@ -96,48 +92,17 @@ impl Reader {
             traffic: traffic.clone(),
             sequences: Rc::default(),
             scans: Budget::new(SCANS_MAX),
-            plans: Rc::default(),
         }
-    }
-
-    pub fn by(&self, author: Option<Author>) -> Reader {
-        Reader { session: self.session.by(author), ..self.clone() }
     }
 
     pub async fn read(&self, handle: Handle, offset: u64, len: usize) -> Result<Rope> {
         let opened = self.files.opened(handle)?;
         self.place_appends(opened.file(), offset.saturating_add(len as u64)).await?;
-        let bytes = self.read_as(Destination::Caller, &opened, offset, len).await?;
-        self.check_locks(&opened).await.map(|()| bytes)
-    }
-
-    /// After a read. What it has found is of no use to a program whose lock has been lost.
-    async fn check_locks(&self, opened: &OpenFile) -> Result<()> {
-        if self.session.has_locks_in_doubt(opened.file()) {
-            self.session.await_locks(Some(opened.file()), &Default::default()).await;
-        }
-        if opened.locker.get().is_some() && opened.failure.get() == Some(Error::LockLost) {
-            opened.check()?;
-        }
-        if !self.session.has_unsure_locks() {
-            return Ok(());
-        }
-        let ino = opened.file().ino;
-        self.session.check_sight(Sight { bytes_of: Some(ino), ..self.sight_of_contents(ino).await? }).await
-    }
-
-    /// Stamps only rise, so this covers every version of the file that has been read before.
-    async fn sight_of_contents(&self, ino: Ino) -> Result<Sight<'static>> {
-        Ok(Sight::stamped(self.metadata.inode(ino, None).await?.attr.stamps.contents))
+        self.read_as(Destination::Caller, &opened, offset, len).await
     }
 
     pub async fn seek(&self, handle: Handle, offset: u64, to: Seek) -> Result<u64> {
         let opened = self.files.opened(handle)?;
-        let found = self.find(&opened, offset, to).await;
-        self.check_locks(&opened).await.and(found)
-    }
-
-    async fn find(&self, opened: &OpenFile, offset: u64, to: Seek) -> Result<u64> {
         let ino = opened.file().ino;
         // A program that is shown a hole where it has just been shown data may take that for the end of the file.
         let was_called_data = opened.assumed_data_at.take() == Some(offset) && to == Seek::Hole;
@@ -148,7 +113,7 @@ impl Reader {
             || self.session.host().timeout(SEEK_PATIENCE, self.writer.commit_writes(ino)).await != Ok(Ok(()))
         {
             opened.assumed_data_at.set((to == Seek::Data).then_some(offset));
-            let size = self.metadata.getattr(ino).await?.attr.size;
+            let size = self.metadata.getattr(ino).await?.size;
             return (offset < size)
                 .then_some(if to == Seek::Data { offset } else { size })
                 .ok_or(Error::PastEnd);
@@ -208,11 +173,7 @@ impl Reader {
                     let _no_commit = file.hold_commits().await;
                     self.plan(file, range.clone(), fetching).await?
                 }
-                Destination::PageCache => {
-                    let plan = self.plan(file, range.clone(), fetching).await?;
-                    self.note_sources(file, &plan);
-                    plan
-                }
+                Destination::PageCache => self.plan(file, range.clone(), fetching).await?,
             };
             if pause.is_zero() {
                 self.read_ahead(opened, &plan);

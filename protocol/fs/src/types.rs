@@ -1,43 +1,32 @@
 //! The arguments and results of calls.
 
-use larkfs_base::{Bytes, Ino};
-use larkfs_meta::{Attr, Entry, Revocation};
+use larkfs_base::Bytes;
+use larkfs_meta::{Entry, Revocation};
 
 /// An open file or directory.
 #[derive(Debug, Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
 pub struct Handle(pub u64);
 
 #[derive(Debug, Clone, Copy, PartialEq, Eq)]
-pub struct Stat {
-    /// With this node's buffered writes counted in.
-    pub attr: Attr,
+pub enum Access {
+    Read,
+    Write,
+    /// Only such a handle can have a mapping that is stored to.
+    ReadWrite,
 }
 
-/// What a name leads to.
-#[derive(Debug, Clone, Copy, PartialEq, Eq)]
-pub struct Named {
-    pub stat: Stat,
-}
-
-#[derive(Debug, Clone, Copy, PartialEq, Eq)]
-pub enum Lookup {
-    Found(Named),
-    Absent,
-}
-
-impl Lookup {
-    pub fn ino(&self) -> Option<Ino> {
-        if let Lookup::Found(named) = self { Some(named.stat.attr.ino) } else { None }
+impl Access {
+    pub fn can_write(self) -> bool {
+        self != Access::Read
     }
 }
 
+/// When a write is saved.
 #[derive(Debug, Clone, Copy, PartialEq, Eq)]
-pub enum Access {
-    Read,
-    /// Reading too.
-    Write,
-    /// Writing, after emptying the file.
-    Truncate,
+pub enum Saving {
+    Later,
+    /// For `O_DSYNC`. If it succeeds, this write and the file's earlier ones are saved. If it fails, it has done nothing.
+    Now,
 }
 
 #[derive(Debug, Clone, Copy, PartialEq, Eq)]

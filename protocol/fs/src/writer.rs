@@ -6,11 +6,7 @@
 
 mod commit;
 mod give_up;
-mod killed;
-mod late_stores;
 mod others;
-mod owed_drops;
-mod reservation;
 mod stamps;
 mod stores;
 mod tentative;
@@ -22,21 +18,19 @@ use std::rc::Rc;
 use std::time::Duration;
 
 use futures::future::{Either, join_all, select};
-use larkfs_base::{Bytes, Ino, Instant, KIB, MIB, SEGMENT_BYTES_MAX, Timestamp};
+use larkfs_base::{Bytes, Ino, Instant, KIB, MIB, SEGMENT_BYTES_MAX};
 use larkfs_cache::Cache;
 use larkfs_host::{Budget, Class, Permit};
 use larkfs_log::{Log, SaveError};
-use larkfs_meta::{FILE_BYTES_MAX, Refusal, Revocation};
+use larkfs_meta::{FILE_BYTES_MAX, Refusal, Revocation, SaveAbandoned};
 
 pub(crate) use self::others::Lack;
-use self::reservation::RESERVATIONS_MAX;
-pub use self::reservation::Reservation;
 use crate::files::buffer::{Batch, Edit, Stage};
-use crate::files::{File, OpenFile, OpenFiles};
+use crate::files::{File, OpenFile, OpenFiles, User};
 use crate::metadata::Metadata;
-use crate::session::{Author, Session};
+use crate::session::Session;
 use crate::traffic::Traffic;
-use crate::{Allocate, Error, Handle, Place, Result, Usage};
+use crate::{Allocate, Error, Handle, Place, Result, Saving, Usage};
 
 /// The bound on the buffered bytes of all files together. Writers wait beyond it.
 const DIRTY_BYTES_MAX: usize = 128 * MIB;
@@ -46,19 +40,6 @@ const WRITE_CHARGE_BYTES_MIN: usize = 256;
 /// edits in one step, and this keeps their number to 16,384.
 const EDIT_CHARGE_BYTES_MIN: usize = 8 * KIB;
 const STUCK_RETRY_PAUSE: Duration = Duration::from_millis(250);
-
-/// When a write is saved.
-#[derive(Clone, Copy, PartialEq)]
-pub(crate) enum Saving {
-    Later,
-    Now,
-    /// Only for [`Place::At`]. It fails with [`Refusal::Changed`] unless the range is a hole or past the end, and
-    /// the file's size is within these bounds.
-    NowIntoHole {
-        size_min: u64,
-        size_max: u64,
-    },
-}
 
 /// Buffers writes, and saves them.
 #[derive(Clone)]
@@ -78,14 +59,10 @@ struct Dirty {
     /// The files that have a task committing their writes.
     files: RefCell<BTreeSet<Ino>>,
     writers_waiting: Cell<usize>,
-    /// Each [`Reservation`] holds one of these.
-    reservations: Budget,
     /// Nothing will save a buffered write any more, so each write is saved before it returns.
     is_stopping: Cell<bool>,
     /// Whether the last commit to be answered found no room for its metadata.
     lacks_metadata_room: Cell<bool>,
-    /// When the kernel last handed over dirty pages, of any file.
-    last_stores: Cell<Instant>,
     /// When a commit last succeeded, of any file.
     last_saved: Cell<Instant>,
 }
@@ -103,10 +80,8 @@ impl Writer {
             bytes: Budget::new(DIRTY_BYTES_MAX),
             files: RefCell::default(),
             writers_waiting: Cell::new(0),
-            reservations: Budget::new(RESERVATIONS_MAX),
             is_stopping: Cell::new(false),
             lacks_metadata_room: Cell::new(false),
-            last_stores: Cell::default(),
             last_saved: Cell::default(),
         };
         let writer = Writer {
@@ -120,14 +95,9 @@ impl Writer {
         };
         let saver = writer.clone();
         session.view().rpc().serve(move |_, save| saver.clone().answer_save_writes(save));
-        let saver = writer.clone();
-        session.view().rpc().serve(move |_, save| saver.clone().answer_save_abandoned(save));
+        session.view().rpc().serve(|_, SaveAbandoned(_)| std::future::ready(()));
         session.host().spawn(writer.clone().keep_record_short());
         writer
-    }
-
-    pub fn by(&self, author: Option<Author>) -> Writer {
-        Writer { session: self.session.by(author), ..self.clone() }
     }
 
     /// Whether the cluster has too little room to take more writes or files.
@@ -148,7 +118,7 @@ impl Writer {
         revoke: Revocation,
         saving: Saving,
     ) -> Result<()> {
-        let (file, lease) = (self.writable(handle)?, self.session.lease());
+        let (file, user) = (self.writable(handle)?, self.files.opened(handle)?.user);
         if data.is_empty() {
             return Self::check_bounds(place, &data);
         }
@@ -161,50 +131,18 @@ impl Writer {
         // Dirty pages that are being dropped hold older stores, which must not land on top of this write.
         self.session.wait_for_pages(file.ino).await;
         Self::check_bounds(place, &data)?;
-        let room = self.wait_for_room(&file, self.charge(handle, &file, place, &data)).await?;
+        let room = self.wait_for_room(&file, self.charge(&file, place, &data)).await?;
         self.writable(handle)?;
-        self.session.check_author_lives(lease)?;
         if !needs_listing || !self.may_buffer() {
             drop(stay);
-            let end = if let Place::At(offset) = place { offset + data.len() as u64 } else { 0 };
             self.traffic.count("client_written_bytes", file.ino, data.len());
-            let hole = match saving {
-                Saving::NowIntoHole { size_min, size_max } => vec![
-                    Edit::Expect(end - data.len() as u64..end, Vec::new()),
-                    Edit::ExpectSize(size_min..=size_max),
-                ],
-                Saving::Now | Saving::Later => Vec::new(),
-            };
-            self.commit_or_take_back(
-                &file,
-                hole.into_iter().chain([Edit::Put(place, data.into())]),
-                room,
-                revoke,
-            )
-            .await?;
-            file.kernel_size.update(|size| size.max(end));
+            self.commit_or_take_back(&file, user, [Edit::Put(place, data.into())], room, revoke).await?;
         } else {
-            self.buffer_data(
-                handle,
-                &file,
-                Edit::Put(place, data.into()),
-                room,
-                revoke,
-                self.session.host().wall_clock(),
-            );
+            self.buffer_data(&file, Some(handle), user, Edit::Put(place, data.into()), room, revoke);
         }
         self.files.note_write(&file);
-        self.session.finish_change(file.ino, self.session.drop_pages(file.ino)).await;
+        self.session.drop_pages(file.ino).await;
         Ok(())
-    }
-
-    pub async fn await_listing(&self, handle: Handle) -> Result<()> {
-        let (file, lease) = (self.writable(handle)?, self.session.lease());
-        self.check_space(&file)?;
-        if self.may_buffer() {
-            self.session.get_listed(&file).await;
-        }
-        self.session.check_author_lives(lease)
     }
 
     /// From then on every write is saved before it is answered. So the node need not be listed, and must not end while it is.
@@ -219,41 +157,6 @@ impl Writer {
             && !self.dirty.lacks_metadata_room.get()
             && !self.files.lost.is_crowded()
             && self.log.expects_room_for(self.dirty.bytes.in_use())
-    }
-
-    pub async fn write_back(&self, handle: Handle, offset: u64, data: Bytes) -> Result<()> {
-        self.write_back_through(|| Ok(handle), offset, data).await
-    }
-
-    /// `choose` is asked for the handle again after the wait for room.
-    async fn write_back_through(
-        &self,
-        choose: impl Fn() -> Result<Handle>,
-        offset: u64,
-        data: Bytes,
-    ) -> Result<()> {
-        let handle = choose()?;
-        let (file, place) = (self.files.opened(handle)?.file().clone(), Place::Within(offset));
-        let buffered = async {
-            Self::check_bounds(place, &data)?;
-            self.writable_unheard(handle)?;
-            if !data.is_empty() {
-                let room = self.wait_for_room(&file, self.charge(handle, &file, place, &data)).await?;
-                let handle = choose()?;
-                self.writable_unheard(handle)?;
-                let mtime = self.session.host().wall_clock();
-                self.buffer_data(
-                    handle,
-                    &file,
-                    Edit::Put(place, data.into()),
-                    room,
-                    Revocation::Nothing,
-                    mtime,
-                );
-            }
-            Ok(())
-        };
-        buffered.await.inspect_err(|&error| self.session.lose_writes(&file, error))
     }
 
     pub async fn fallocate(&self, handle: Handle, range: Range<u64>, how: Allocate) -> Result<()> {
@@ -273,11 +176,15 @@ impl Writer {
             how.zero.then(|| Edit::Punch(range.clone())),
             Some(Edit::GrowTo(if how.grow { range.end } else { 0 })),
         ];
-        self.commit_or_take_back(&file, edits.into_iter().flatten(), None, how.revoke).await?;
-        if how.grow {
-            file.kernel_size.update(|size| size.max(range.end));
-        }
-        self.session.finish_change(file.ino, self.session.drop_pages(file.ino)).await;
+        self.commit_or_take_back(
+            &file,
+            self.files.opened(handle)?.user,
+            edits.into_iter().flatten(),
+            None,
+            how.revoke,
+        )
+        .await?;
+        self.session.drop_pages(file.ino).await;
         Ok(())
     }
 
@@ -285,7 +192,6 @@ impl Writer {
         let opened = self.files.opened(handle)?;
         let saved = self.flush(handle).await;
         let told = self.session.tell_fsync(&opened);
-        opened.has_lost_late_stores.set(false);
         opened.check().and(saved).and(told)?;
         if !self.asks_about_others(&opened) {
             return Ok(());
@@ -302,8 +208,8 @@ impl Writer {
     /// One node's crash must not fail every healthy writer of a shared file. Nor must it fail a database, which takes its
     /// lock and then syncs the journal that the crash has left, in order to recover from it.
     fn asks_about_others(&self, opened: &OpenFile) -> bool {
-        !opened.writable
-            || opened.file().writes.get() == opened.writes_before && !self.session.is_under_a_lock()
+        !opened.access.can_write()
+            || opened.file().writes.get() == opened.writes_before && !self.session.holds_any_lock(opened.user)
     }
 
     /// Saves the file's writes at a `close`. A failure does not count as reported, since the kernel throws it away if
@@ -319,8 +225,6 @@ impl Writer {
 
     pub async fn flush_all(&self) -> Result<()> {
         self.dirty.is_stopping.set(true);
-        // Until a reservation is given back, writes may be answered that have yet to reach the buffer.
-        let _none_is_left = self.dirty.reservations.take(RESERVATIONS_MAX).await;
         self.collect_all_stores().await;
         let save = async |file: Rc<File>| {
             let saved = self.commit_writes(file.ino).await;
@@ -340,20 +244,15 @@ impl Writer {
 
     /// For a call whose result reaches its program.
     pub fn writable(&self, handle: Handle) -> Result<Rc<File>> {
-        let writable = self.writable_unheard(handle);
-        self.files.opened(handle)?.check().and(writable)
-    }
-
-    fn writable_unheard(&self, handle: Handle) -> Result<Rc<File>> {
         // The end of a lease must be noticed before a write that may have relied on its locks.
         self.session.sync_lease();
         let opened = self.files.opened(handle)?;
-        opened.failure.get().map_or(Ok(()), Err)?;
-        if !opened.writable {
+        opened.check()?;
+        if !opened.access.can_write() {
             return Err(Error::BadHandle);
         }
         opened.file().check_no_lost_lock(opened.locker.get())?;
-        self.session.check_author()?;
+        self.session.check_user(opened.user)?;
         Ok(opened.file().clone())
     }
 
@@ -369,8 +268,8 @@ impl Writer {
     }
 
     /// What a write counts for towards the bound on buffered bytes.
-    fn charge(&self, handle: Handle, file: &File, place: Place, data: &Bytes) -> usize {
-        let continues = file.buffer.borrow().continues_last_edit(Some(self.session.origin(handle)), place);
+    fn charge(&self, file: &File, place: Place, data: &Bytes) -> usize {
+        let continues = file.buffer.borrow().continues_last_edit(place);
         data.len().max(if continues { WRITE_CHARGE_BYTES_MIN } else { EDIT_CHARGE_BYTES_MIN })
     }
 
@@ -414,55 +313,31 @@ impl Writer {
 
     fn buffer_data(
         &self,
-        handle: Handle,
         file: &Rc<File>,
+        handle: Option<Handle>,
+        users: impl IntoIterator<Item = User>,
         edit: Edit,
         room: Option<Permit>,
         revoke: Revocation,
-        mtime: Timestamp,
     ) {
         self.traffic.count("client_written_bytes", file.ino, edit.bytes());
         file.writes.update(|writes| writes + 1);
         // Its time stands for the earlier stores that have changed no byte.
         file.stamps_done.set(file.stamps_owed.get());
         self.session.note_use(file);
-        self.note_version(file);
         file.emptyings_at_write.set(self.session.cached_inode(file.ino, None).map(|it| it.attr.emptyings));
         file.lease_at_write.set(self.session.view().valid_lease().map(|it| it.id));
-        // The kernel counts an append from the size that it had when the call began, which may have been smaller.
-        if !matches!(edit, Edit::Put(Place::End, _)) {
-            file.kernel_size.update(|size| edit.size_after(size));
-        }
         let is_store = matches!(edit, Edit::Stores(_));
-        let has_killed_mapper = is_store && self.session.may_be_left_by_killed(file);
-        let (is_late, emptyings) = (is_store && file.has_earlier_pages.get(), file.emptyings_at_fill.get());
-        let lease = self.session.lease().filter(|_| !has_killed_mapper);
-        // A batch has one lease, and one with stores is given up whole. So a write joins none that is in danger.
-        let is_in_danger = |last: &Batch| last.lease != lease || Self::is_abandoned(file, last);
-        let is_in_danger = file.buffer.borrow().batches.back().is_some_and(is_in_danger);
-        let is_of_other_kind = file.buffer.borrow_mut().open_batch().is_some_and(|it| {
-            it.stores().is_some() != is_store
-                || is_store && (it.is_late, it.emptyings) != (is_late, emptyings)
-        });
-        if is_in_danger || is_of_other_kind || file.buffer.borrow().is_full_for(edit.bytes()) {
+        let is_of_other_kind =
+            file.buffer.borrow_mut().open_batch().is_some_and(|it| it.stores().is_some() != is_store);
+        if is_of_other_kind || file.buffer.borrow().is_full_for(edit.bytes()) {
             self.seal(file);
         }
-        let opens_batch = file.buffer.borrow_mut().open_batch().is_none();
-        let origin = self.session.origin(handle);
-        file.buffer.borrow_mut().push(Some(origin), edit, room, revoke, self.session.host().now(), mtime);
+        let (host, opens_batch) = (self.session.host(), file.buffer.borrow_mut().open_batch().is_none());
+        file.buffer.borrow_mut().push(edit, room, revoke, host.now(), host.wall_clock());
         if let Some(batch) = file.buffer.borrow_mut().open_batch() {
-            batch.lease = lease;
-            batch.handles.insert(handle);
-            if is_store {
-                let is_writable = |&it: &Handle| self.files.opened(it).is_ok_and(|opened| opened.writable);
-                batch.handles.extend(file.handles.borrow().iter().copied().filter(is_writable));
-                (batch.is_late, batch.emptyings) = (is_late, emptyings);
-                batch.sources = if is_late { &file.earlier_sources } else { &file.sources }.borrow().clone();
-                batch.has_killed_mapper |= has_killed_mapper;
-            }
-            if let Some(author) = self.session.author() {
-                batch.authors.entry(author).or_default().insert(origin);
-            }
+            batch.handles.extend(handle);
+            batch.users.extend(users);
         }
         if file.buffer.borrow().is_full_for(1) {
             self.seal(file);
@@ -475,7 +350,7 @@ impl Writer {
 
     fn start_committing(&self, file: &File) {
         if self.dirty.files.borrow_mut().insert(file.ino) {
-            self.session.host().spawn(self.by(None).keep_committing(self.files.count_open(file.ino)));
+            self.session.host().spawn(self.clone().keep_committing(self.files.count_open(file.ino)));
         }
     }
 

@@ -56,11 +56,14 @@ impl AnyClient {
 
     /// Whatever has this name in the root directory, after making `inode` there if nothing did.
     pub(crate) async fn find_or_make(&self, name: &[u8], inode: NewInode) -> Result<Option<Attr>, Refusal> {
-        with!(self, |client, api| {
-            let find = async || match client.lookup(Ino::ROOT, name).await {
-                Ok(api::Lookup::Found(found)) => Some(found.stat.attr),
+        let find = async || match self {
+            AnyClient::Old(client) => match client.lookup(Ino::ROOT, name).await {
+                Ok(larkfs_client::Lookup::Found(found)) => Some(found.stat.attr),
                 _ => None,
-            };
+            },
+            AnyClient::New(client) => client.lookup(Ino::ROOT, name).await.ok().flatten(),
+        };
+        with!(self, |client, api| {
             if find().await.is_none()
                 && let Err(api::Error::NoSpace) = client.make(Ino::ROOT, name, inode).await
             {

@@ -17,7 +17,7 @@ const XATTR_NAMESPACES: [&str; 4] = ["user.", "trusted.", "security.", "system.p
 impl Vfs {
     /// `read` and `lseek` name their handle.
     pub async fn getattr(&self, _: Origin, vnode: Vnode, _: Option<Fh>) -> Result<AttrReply> {
-        Ok(AttrReply { attr: self.client.getattr(vnode.ino()).await?.attr, timeout: Duration::ZERO })
+        Ok(AttrReply { attr: self.client.getattr(vnode.ino()).await?, timeout: Duration::ZERO })
     }
 
     pub async fn setattr(&self, origin: Origin, vnode: Vnode, change: AttrChange) -> Result<AttrReply> {
@@ -34,11 +34,11 @@ impl Vfs {
         let is_touch = [atime, mtime] == [Some(Time::Now); 2];
         let (atime, mtime) = (atime.map(time), mtime.map(time));
         let set = SetAttr { mode, uid, gid, size, atime, mtime, is_touch, revoke, flips_special_bits: false };
-        let stat = match fh.filter(|_| size.is_some()) {
+        let attr = match fh.filter(|_| size.is_some()) {
             Some(fh) => self.client.setattr_through(self.handles.resolve(fh).await?, set).await?,
             None => self.client_for(origin).setattr(vnode.ino(), set).await?,
         };
-        Ok(AttrReply { attr: stat.attr, timeout: Duration::ZERO })
+        Ok(AttrReply { attr, timeout: Duration::ZERO })
     }
 
     pub async fn getxattr(&self, _: Origin, vnode: Vnode, name: &[u8]) -> Result<Bytes> {

@@ -1,12 +1,12 @@
 //! Requests that open, read and release files.
 
 use larkfs_base::Rope;
-use larkfs_fs::{Access, Handle, Refusal, Seek};
+use larkfs_fs::{Handle, Refusal, Seek};
 
 use crate::error::{Error, Result};
 use crate::ids::{Fh, Vnode};
 use crate::names::{entry, new_inode};
-use crate::types::{AccessMode, EntryReply, NewNode, OpenFlags, OpenReply, Origin, ReadInto};
+use crate::types::{EntryReply, NewNode, OpenFlags, OpenReply, Origin, ReadInto};
 use crate::vfs::Vfs;
 
 impl Vfs {
@@ -14,12 +14,12 @@ impl Vfs {
         if origin.errand.is_some() {
             return Ok(OpenReply { fh: Fh::OF_ERRANDS, direct_io: false, keep_cache: true, no_flush: true });
         }
-        let access = match flags.access {
-            _ if flags.truncate => Access::Truncate,
-            AccessMode::ReadOnly => Access::Read,
-            _ => Access::Write,
-        };
-        Ok(self.opened(origin, vnode, flags, self.client.open(vnode.ino(), access).await?))
+        Ok(self.opened(
+            origin,
+            vnode,
+            flags,
+            self.client.as_user(origin.uid).open(vnode.ino(), flags.access.into()).await?,
+        ))
     }
 
     pub async fn create(
@@ -31,15 +31,12 @@ impl Vfs {
         flags: OpenFlags,
     ) -> Result<(EntryReply, OpenReply)> {
         let (client, inode) = (self.client_for(origin), new_inode(origin, node));
-        let created = match flags.access {
-            AccessMode::ReadOnly => client.create_to_read(dir.ino(), name, inode).await,
-            _ => client.create(dir.ino(), name, inode).await,
-        };
+        let created = client.create(dir.ino(), name, inode, flags.access.into()).await;
         let (made, handle) = match created {
             Err(larkfs_fs::Error::Refused(Refusal::Exists)) if !flags.exclusive => return Err(Error::STALE),
             created => created?,
         };
-        let entry = entry(made.stat.attr);
+        let entry = entry(made);
         Ok((entry, self.opened(origin, entry.vnode, flags, handle)))
     }
 

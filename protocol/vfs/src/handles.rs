@@ -6,11 +6,11 @@
 use std::cell::{Cell, RefCell};
 use std::collections::BTreeMap;
 
-use larkfs_fs::{Access, Client, Handle};
+use larkfs_fs::{Client, Handle};
 
 use crate::error::Result;
 use crate::ids::{Fh, Vnode};
-use crate::types::{AccessMode, OpenFlags, OpenHandle};
+use crate::types::{OpenFlags, OpenHandle};
 
 pub(crate) struct Handles {
     client: Client,
@@ -57,10 +57,10 @@ impl Handles {
     }
 
     async fn open_again(&self, open: OpenHandle) -> larkfs_fs::Result<Handle> {
-        match open.flags.access {
-            _ if open.is_directory => self.client.opendir(open.vnode.ino()).await,
-            AccessMode::ReadOnly => self.client.open(open.vnode.ino(), Access::Read).await,
-            _ => self.client.open(open.vnode.ino(), Access::Write).await,
+        let client = self.client.as_user(open.uid);
+        match open.is_directory {
+            true => client.opendir(open.vnode.ino()).await,
+            false => client.open(open.vnode.ino(), open.flags.access.into()).await,
         }
     }
 

@@ -13,8 +13,8 @@ use crate::vfs::Vfs;
 impl Vfs {
     pub async fn lookup(&self, _: Origin, dir: Vnode, name: &[u8]) -> Result<Lookup> {
         Ok(match self.client.lookup(dir.ino(), name).await? {
-            larkfs_fs::Lookup::Found(named) => Lookup::Found(entry(named.stat.attr)),
-            larkfs_fs::Lookup::Absent => Lookup::Absent { timeout: Duration::ZERO },
+            Some(attr) => Lookup::Found(entry(attr)),
+            None => Lookup::Absent { timeout: Duration::ZERO },
         })
     }
 
@@ -27,21 +27,21 @@ impl Vfs {
 
     /// `MKNOD`, `MKDIR` and `SYMLINK`.
     pub async fn make(&self, origin: Origin, dir: Vnode, name: &[u8], node: NewNode) -> Result<EntryReply> {
-        Ok(entry(self.client_for(origin).make(dir.ino(), name, new_inode(origin, node)).await?.stat.attr))
+        Ok(entry(self.client_for(origin).make(dir.ino(), name, new_inode(origin, node)).await?))
     }
 
     pub async fn link(&self, origin: Origin, target: Vnode, dir: Vnode, name: &[u8]) -> Result<EntryReply> {
         let caller =
             Caller { protects_links: self.kernel.protections().hard_links, ..self.kernel.caller(origin) };
-        Ok(entry(self.client.on_behalf_of(caller).link(target.ino(), dir.ino(), name).await?.stat.attr))
+        Ok(entry(self.client.on_behalf_of(caller).link(target.ino(), dir.ino(), name).await?))
     }
 
     pub async fn unlink(&self, origin: Origin, dir: Vnode, name: &[u8]) -> Result<()> {
-        Ok(self.client_for(origin).unlink(dir.ino(), name).await?)
+        Ok(self.client_for(origin).unlink(dir.ino(), name).await.map(drop)?)
     }
 
     pub async fn rmdir(&self, origin: Origin, dir: Vnode, name: &[u8]) -> Result<()> {
-        Ok(self.client_for(origin).rmdir(dir.ino(), name).await?)
+        Ok(self.client_for(origin).rmdir(dir.ino(), name, None).await?)
     }
 
     pub async fn rename(
@@ -55,7 +55,11 @@ impl Vfs {
             return Err(Error::Unsupported);
         }
         let replace = mode == RenameMode::Replace;
-        Ok(self.client_for(origin).rename(dir.ino(), name, new_dir.ino(), new_name, replace).await?)
+        Ok(self
+            .client_for(origin)
+            .rename(dir.ino(), name, new_dir.ino(), new_name, replace, None)
+            .await
+            .map(drop)?)
     }
 }
 

@@ -3,7 +3,7 @@
 use std::time::Duration;
 
 use larkfs_base::{Bytes, Timestamp};
-use larkfs_fs::{Attr, Kind};
+use larkfs_fs::{Access, Attr, Kind};
 
 use crate::ids::{ErrandId, Fh, Vnode};
 
@@ -85,6 +85,16 @@ pub enum AccessMode {
     ReadOnly,
     WriteOnly,
     ReadWrite,
+}
+
+impl From<AccessMode> for Access {
+    fn from(mode: AccessMode) -> Access {
+        match mode {
+            AccessMode::ReadOnly => Access::Read,
+            AccessMode::WriteOnly => Access::Write,
+            AccessMode::ReadWrite => Access::ReadWrite,
+        }
+    }
 }
 
 #[derive(Debug, Clone, Copy, Default, PartialEq, Eq)]

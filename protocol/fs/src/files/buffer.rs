@@ -4,20 +4,19 @@
 //! commit takes whole batches from the front, so others see a prefix of whole writes.
 
 use std::cell::Cell;
-use std::collections::{BTreeMap, BTreeSet, VecDeque};
-use std::ops::{Range, RangeInclusive};
+use std::collections::{BTreeSet, VecDeque};
+use std::ops::Range;
 use std::rc::{Rc, Weak};
 
-use larkfs_base::{Bytes, Instant, KIB, LeaseId, MIB, Rope, SEGMENT_BYTES_MAX, Span, Timestamp};
+use larkfs_base::{Bytes, Instant, KIB, MIB, Rope, SEGMENT_BYTES_MAX, Span, Timestamp};
 use larkfs_host::{Permit, Task};
 use larkfs_log::Saved;
 use larkfs_meta::{
     Attr, Caller, Data, Extent, INLINE_BYTES_MAX, Revocation, SetAttr, WRITES_PER_COMMIT_MAX, Write,
 };
 
-use super::sources::Sources;
+use super::User;
 use super::stores::{StoredPage, Stores};
-use crate::session::Author;
 use crate::{Error, Handle, Place, Result};
 
 /// The link idles until a save's first batch is sealed, so that one is short.
@@ -28,24 +27,14 @@ const PIECE_BYTES_MIN: usize = 16 * KIB;
 /// A larger file's bytes never go into the shard, or a database would end up there page by page.
 const INLINE_FILE_BYTES_MAX: u64 = 16 * KIB as u64;
 
-/// Where a write has come from. Several programs may share a handle, and one's writes must not be given up with another's.
-#[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
-pub(crate) struct Origin {
-    pub handle: Handle,
-    /// `None` if it cannot be seen.
-    pub process: Option<u32>,
-}
-
 pub(crate) enum Edit {
     Put(Place, Pieces),
     Punch(Range<u64>),
     GrowTo(u64),
     /// The only edit of its batch. It is committed as the edits of each [`Round`].
     Stores(Stores),
-    /// In a round, or at the start of a tentative batch: see [`Write::Expect`].
+    /// Only in a round: see [`Write::Expect`].
     Expect(Range<u64>, Vec<Extent>),
-    /// Only after the [`Edit::Expect`] of a tentative batch.
-    ExpectSize(RangeInclusive<u64>),
 }
 
 /// What an edit shows to a read.
@@ -132,11 +121,7 @@ impl Edit {
         match self {
             Edit::Put(Place::At(offset), data) => size.max(offset + data.len),
             Edit::Put(Place::End, data) => size.saturating_add(data.len),
-            Edit::Put(Place::Within(_), _)
-            | Edit::Punch(_)
-            | Edit::Stores(_)
-            | Edit::Expect(..)
-            | Edit::ExpectSize(_) => size,
+            Edit::Put(Place::Within(_), _) | Edit::Punch(_) | Edit::Stores(_) | Edit::Expect(..) => size,
             Edit::GrowTo(end) => size.max(*end),
         }
     }
@@ -156,7 +141,7 @@ impl Edit {
         match self {
             Edit::Put(_, data) => data.len as usize,
             Edit::Stores(stores) => stores.bytes(),
-            Edit::Punch(_) | Edit::GrowTo(_) | Edit::Expect(..) | Edit::ExpectSize(_) => 0,
+            Edit::Punch(_) | Edit::GrowTo(_) | Edit::Expect(..) => 0,
         }
     }
 }
@@ -192,35 +177,18 @@ pub(crate) struct Batch {
     pub revoke: Revocation,
     /// Comes just after this batch's writes, unless its caller has given up.
     pub then: Weak<AttachedChange>,
-    /// Those through which its writes were made. For stores, all through which they may have been.
+    /// Those through which its writes were made.
     pub handles: BTreeSet<Handle>,
-    /// Each with the origins of its writes. A tentative batch names none.
-    pub authors: BTreeMap<Author, BTreeSet<Origin>>,
-    /// If one of its authors has been killed, the origins of such authors' writes.
-    pub killed: Option<BTreeSet<Origin>>,
-    /// If one of its authors has lost or given up a lock, why such authors' writes must not be sent, and their origins.
-    pub forfeited: Option<(Error, BTreeSet<Origin>)>,
-    /// See `writer/killed.rs`.
-    pub is_forsaken: bool,
-    /// The lease under which its writes were made, or a later one under which their programs were still there.
-    pub lease: Option<LeaseId>,
+    /// Whose writes it may hold.
+    pub users: BTreeSet<User>,
     /// If the batch is tentative, where its caller waits for the outcome.
     pub outcome: Option<Weak<Cell<Option<Result<()>>>>>,
     /// For a batch of stores: its next commit, and how often in a row that has found its pages changed.
     pub round: Option<Round>,
     pub refusals: u32,
-    /// For a batch of stores: see `writer/late_stores.rs`.
-    pub is_late: bool,
-    pub has_killed_mapper: bool,
-    /// The file's count of `emptyings` as of their last fill, if that is known.
-    pub emptyings: Option<u32>,
-    /// Of the pages that its stores were made to.
-    pub sources: Rc<Sources>,
     /// Whether the file was small at each of its writes.
     small_file: bool,
     edits: Vec<Edit>,
-    /// Of each of the edits.
-    origins: Vec<Option<Origin>>,
     /// Its share of the node's bound on dirty bytes.
     room: Vec<Permit>,
 }
@@ -237,36 +205,6 @@ impl Batch {
 
     pub fn stores(&self) -> Option<&Stores> {
         if let [Edit::Stores(stores)] = &self.edits[..] { Some(stores) } else { None }
-    }
-
-    /// Takes out the pages of stores whose offsets are chosen.
-    pub fn remove_stores(&mut self, is_chosen: impl Fn(u64) -> bool) {
-        if let [Edit::Stores(stores)] = &mut self.edits[..] {
-            stores.0.retain(|&offset, _| !is_chosen(offset));
-        }
-    }
-
-    pub fn origins(&self) -> BTreeSet<Origin> {
-        self.origins.iter().flatten().copied().collect()
-    }
-
-    /// Takes out the writes from the origins `gone`. It must have no stores, and must then be saved anew.
-    pub fn remove_writes(&mut self, gone: &BTreeSet<Origin>) {
-        let all = std::mem::take(&mut self.edits).into_iter().zip(std::mem::take(&mut self.origins));
-        (self.edits, self.origins) =
-            all.filter(|(_, origin)| origin.is_none_or(|it| !gone.contains(&it))).unzip();
-        self.bytes = self.edits.iter().map(Edit::bytes).sum();
-        self.handles = self.origins.iter().flatten().map(|origin| origin.handle).collect();
-        self.authors.values_mut().for_each(|used| *used = &*used - gone);
-        self.authors.retain(|_, used| !used.is_empty());
-        self.killed = self.killed.as_ref().map(|used| used - gone).filter(|used| !used.is_empty());
-        // What is left may well fit.
-        self.stuck = None;
-    }
-
-    /// Whether some of its writes belong to none of the `open` handles. Stores may be of any one that is left.
-    pub fn is_closed(&self, open: &BTreeSet<Handle>) -> bool {
-        if self.stores().is_some() { self.handles.is_disjoint(open) } else { !self.handles.is_subset(open) }
     }
 
     /// Whether it is sealed, and can be saved only once the batches before it have been committed.
@@ -297,22 +235,8 @@ impl Batch {
         self.edits.iter().any(|edit| matches!(edit, Edit::Put(Place::End, _)))
     }
 
-    /// Whether it holds stores to a mapping.
-    pub fn has_stores(&self) -> bool {
-        self.edits.iter().any(|edit| matches!(edit, Edit::Put(Place::Within(_), _) | Edit::Stores(_)))
-    }
-
-    pub fn expects_hole(&self) -> bool {
-        matches!(self.edits.first(), Some(Edit::Expect(..)))
-    }
-
     pub fn is_tentative(&self) -> bool {
         self.outcome.is_some()
-    }
-
-    /// Whether the batch is tentative, and nobody waits for its outcome any more.
-    pub fn has_lost_its_caller(&self) -> bool {
-        self.outcome.as_ref().is_some_and(|caller| caller.strong_count() == 0)
     }
 
     pub fn tell_caller(&self, outcome: Result<()>) {
@@ -351,7 +275,6 @@ impl Batch {
             Edit::Punch(range) => Write::Punch(range.clone()),
             Edit::GrowTo(size) => Write::GrowTo(*size),
             Edit::Expect(range, extents) => Write::Expect(range.clone(), extents.clone()),
-            Edit::ExpectSize(sizes) => Write::ExpectSize(sizes.clone()),
             Edit::Stores(_) => unreachable!("a batch of stores is ready only once it has a round"),
         })
     }
@@ -365,10 +288,6 @@ pub(crate) struct Buffer {
     pub flushes: VecDeque<u64>,
     /// The last batch that was given up, and why.
     pub lost: Option<(u64, Error)>,
-    /// When a commit last succeeded.
-    pub last_saved: Instant,
-    /// The latest [`Attr::version`] that this node has seen as it wrote or committed.
-    pub version: u64,
     /// About how long the file is, with these writes.
     pub size_hint: u64,
 }
@@ -382,12 +301,10 @@ impl Buffer {
             .is_some_and(|last| last.bytes + bytes > bytes_max || last.edits.len() >= EDITS_PER_BATCH_MAX)
     }
 
-    /// Whether a write at `place` would become part of the last edit. Those of two origins stay apart, so that one's
-    /// can be given up without the other's.
-    pub fn continues_last_edit(&self, origin: Option<Origin>, place: Place) -> bool {
+    /// Whether a write at `place` would become part of the last edit.
+    pub fn continues_last_edit(&self, place: Place) -> bool {
         let open = self.batches.back().filter(|last| matches!(last.stage, Stage::Open));
-        let own = open.filter(|batch| batch.origins.last() == Some(&origin));
-        own.and_then(|batch| batch.edits.last()).is_some_and(|last| last.is_continued_at(place))
+        open.and_then(|batch| batch.edits.last()).is_some_and(|last| last.is_continued_at(place))
     }
 
     /// A file that has become small can be saved without a segment again, as it must be on a full cluster.
@@ -400,12 +317,8 @@ impl Buffer {
         self.accepted().next().and_then(|first| first.stuck)
     }
 
-    pub fn has_forsaken(&self) -> bool {
-        self.batches.iter().any(|batch| batch.is_forsaken)
-    }
-
-    pub fn authors(&self) -> BTreeSet<Author> {
-        self.batches.iter().flat_map(|batch| batch.authors.keys()).copied().collect()
+    pub fn users(&self) -> BTreeSet<User> {
+        self.batches.iter().flat_map(|batch| &batch.users).copied().collect()
     }
 
     pub fn open_batch(&mut self) -> Option<&mut Batch> {
@@ -418,7 +331,6 @@ impl Buffer {
 
     pub fn push(
         &mut self,
-        origin: Option<Origin>,
         edit: Edit,
         room: Option<Permit>,
         revoke: Revocation,
@@ -444,25 +356,16 @@ impl Buffer {
                 revoke,
                 then: Weak::new(),
                 handles: BTreeSet::new(),
-                authors: BTreeMap::new(),
-                killed: None,
-                is_forsaken: false,
-                forfeited: None,
-                lease: None,
+                users: BTreeSet::new(),
                 outcome: None,
                 round: None,
                 refusals: 0,
-                is_late: false,
-                has_killed_mapper: false,
-                emptyings: None,
-                sources: Rc::default(),
                 small_file: true,
                 edits: Vec::new(),
-                origins: Vec::new(),
                 room: Vec::new(),
             });
         }
-        let continues = matches!(edit, Edit::Put(place, _) if self.continues_last_edit(origin, place));
+        let continues = matches!(edit, Edit::Put(place, _) if self.continues_last_edit(place));
         let batch = self.open_batch().expect("one was just opened");
         batch.bytes += edit.bytes();
         batch.mtime = mtime;
@@ -480,7 +383,6 @@ impl Buffer {
             (Some(Edit::Stores(stores)), Edit::Stores(more)) => stores.add(more),
             (_, edit) => {
                 batch.edits.push(edit);
-                batch.origins.push(origin);
             }
         }
     }
@@ -494,13 +396,7 @@ impl Buffer {
                 stuck = stuck.or(batch.stuck);
                 return true;
             };
-            let killed = batch.killed.is_some().then_some(Error::WritesLost);
-            let forfeited = batch.forfeited.as_ref().map(|&(error, _)| error);
-            let refusal = forfeited
-                .or(stuck)
-                .or(batch.stuck)
-                .or(killed)
-                .inspect(|&error| batch.tell_caller(Err(error)));
+            let refusal = stuck.or(batch.stuck).inspect(|&error| batch.tell_caller(Err(error)));
             refusal.is_none() && caller.strong_count() > 0
         });
         let last = self.batches.back().map_or(0, |last| last.number);
@@ -542,9 +438,7 @@ impl Buffer {
         for edit in self.edits() {
             let (covers, data) = match edit {
                 Edit::Put(Place::End, _) if range.end > size => break,
-                Edit::Put(Place::End, _) | Edit::GrowTo(_) | Edit::Expect(..) | Edit::ExpectSize(_) => {
-                    (0..0, None)
-                }
+                Edit::Put(Place::End, _) | Edit::GrowTo(_) | Edit::Expect(..) => (0..0, None),
                 Edit::Put(Place::At(offset), data) => (*offset..offset + data.len, Some(data)),
                 Edit::Put(Place::Within(offset), data) => (*offset..size.min(offset + data.len), Some(data)),
                 Edit::Punch(hole) => (hole.clone(), None),
@@ -582,7 +476,7 @@ mod tests {
             file.resize(file.len().max(at + len), 0);
             file[at..at + len].fill(fill);
             let edit = Edit::Put(Place::At(at as u64), Bytes::from(vec![fill; len]).into());
-            buffer.push(None, edit, None, Revocation::Nothing, Instant::default(), Timestamp::default());
+            buffer.push(edit, None, Revocation::Nothing, Instant::default(), Timestamp::default());
             assert!(buffer.edits().count() == 1 && buffer.batches[0].data().to_bytes() == file);
         }
     }

@@ -7,13 +7,14 @@
 //! (`session/reclaim.rs`). Locks that are refused stay in the record, as *lost*, until their owner gives them up. Until
 //! then the owner believes that it holds them, and may write through any descriptor, or have a child process write.
 
-use std::collections::{BTreeMap, BTreeSet};
+use std::collections::BTreeMap;
 use std::ops::Range;
 
-use larkfs_base::{Ino, LeaseId};
+use larkfs_base::LeaseId;
 use larkfs_meta::{Lock, LockOwner};
 
-use crate::{Claim, Handle};
+use super::User;
+use crate::Handle;
 
 /// The locks that this node holds on one file.
 #[derive(Default)]
@@ -23,7 +24,7 @@ pub(crate) struct HeldLocks {
 
 /// Another user of a database that shares memory (see `locks/shared_memory.rs`).
 #[derive(Clone, Copy, PartialEq, Eq)]
-pub(crate) enum User {
+pub(crate) enum Sharer {
     /// A program of this machine, which held its lock under this lease.
     Neighbour(LeaseId),
     /// One of another machine, or one that had lost its lock.
@@ -35,94 +36,17 @@ pub(crate) struct Holding {
     pub lease: LeaseId,
     /// The last handle that the owner locked through.
     pub handle: Handle,
-    pub holder: Holder,
+    pub user: User,
     /// No two of them overlap.
     pub locks: Vec<Lock>,
     pub is_lost: bool,
     /// Whether writes to other files that were made under these locks have been dropped, and no unlock has said so yet.
     pub has_dropped_writes: bool,
-    /// When the owner first locked, or last unlocked a part. Moments are numbered like handles.
-    pub told_until: u64,
-    /// See [`Claim::bystanders`]. Each is kept for as long as its own handle.
-    pub bystanders: BTreeMap<Handle, u32>,
-    /// The handles of those bystanders that may have no descriptor of them any more.
-    pub passed_on: BTreeSet<Handle>,
-    /// Whether the opener has closed a descriptor of `handle`, and has not been seen with another since.
-    pub may_have_left_opener: bool,
-}
-
-/// What is known of the programs that hold an owner's locks (`session/holders.rs`).
-#[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
-pub(crate) struct Holder {
-    pub ino: Ino,
-    /// See [`Claim::is_of_process`].
-    pub is_of_process: bool,
-    /// The process that took the latest of the locks.
-    pub locker: u32,
-    /// For a lock of a descriptor, the process that opened the handle through which it did. Otherwise the thread.
-    pub opener: Option<u32>,
-    /// See [`Kernel::birth`](crate::Kernel::birth).
-    pub locker_birth: Option<u64>,
-    pub opener_birth: Option<u64>,
-    /// See [`Claim::stamp`].
-    pub stamp: u64,
 }
 
 impl Holding {
-    pub fn new(lease: LeaseId, handle: Handle, holder: Holder) -> Holding {
-        let (locks, bystanders) = Default::default();
-        Holding {
-            lease,
-            handle,
-            holder,
-            locks,
-            is_lost: false,
-            has_dropped_writes: false,
-            told_until: 0,
-            bystanders,
-            passed_on: BTreeSet::new(),
-            may_have_left_opener: false,
-        }
-    }
-
-    pub fn claim(&self) -> Claim {
-        let Holder { locker, is_of_process, opener, locker_birth, opener_birth, stamp, .. } = self.holder;
-        let bystanders = self.bystanders.values().copied().collect();
-        Claim {
-            locks: self.locks.clone(),
-            locker,
-            is_of_process,
-            opener,
-            locker_birth,
-            opener_birth,
-            stamp,
-            bystanders,
-        }
-    }
-
-    /// Those whose handles are `open`. Those from before a restart have older numbers than the lock's own handle, and nothing
-    /// tells when they are closed.
-    pub fn present_bystanders(&self, open: &BTreeSet<Handle>) -> BTreeMap<Handle, u32> {
-        let is_inherited = self.lease == LeaseId::default();
-        let mut present = self.bystanders.clone();
-        present.retain(|own, _| open.contains(own) || is_inherited && *own < self.handle);
-        present
-    }
-
-    /// The bystanders that still have their own handles, once for each handle.
-    pub fn keepers_of_own(&self, open: &BTreeSet<Handle>) -> Vec<u32> {
-        let present = self.present_bystanders(open).into_iter();
-        present.filter(|(own, _)| !self.passed_on.contains(own)).map(|(_, process)| process).collect()
-    }
-
-    /// Whether the handle of these locks may be one of those [`seen`](crate::Kernel::handles_in). It is not if no process
-    /// has more of them than it has opened as a bystander, and kept.
-    pub fn may_be_among(&self, seen: &[(u32, Ino)], open: &BTreeSet<Handle>) -> bool {
-        let mut own = self.keepers_of_own(open);
-        let mut of_file = seen.iter().filter(|&&(_, ino)| ino == self.holder.ino);
-        of_file.any(|(process, _)| {
-            own.iter().position(|it| it == process).map(|at| own.swap_remove(at)).is_none()
-        })
+    pub fn new(lease: LeaseId, handle: Handle, user: User) -> Holding {
+        Holding { lease, handle, user, locks: Vec::new(), is_lost: false, has_dropped_writes: false }
     }
 
     pub fn is_in_doubt(&self, lease: Option<LeaseId>) -> bool {
@@ -178,11 +102,7 @@ impl HeldLocks {
     pub fn add(&mut self, mut holding: Holding, lock: Lock) -> Vec<Range<u64>> {
         if let Some(earlier) = self.owners.remove(&lock.owner) {
             holding.locks = earlier.locks;
-            (holding.has_dropped_writes, holding.told_until) =
-                (earlier.has_dropped_writes, earlier.told_until);
-            holding.passed_on.retain(|it| !earlier.bystanders.contains_key(it));
-            holding.passed_on.extend(earlier.passed_on);
-            holding.bystanders.extend(earlier.bystanders);
+            holding.has_dropped_writes = earlier.has_dropped_writes;
         }
         let new = holding.within(&lock.range).fold(vec![lock.range.clone()], |new, held| {
             new.iter().flat_map(|part| without(part, &held.range)).filter(|part| !part.is_empty()).collect()

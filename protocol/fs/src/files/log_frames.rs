@@ -42,11 +42,6 @@ impl LogFrames {
         self.last_frame = Some(at);
         ends_commit
     }
-
-    /// If so, each of the handle's writes must be seen before it is answered.
-    pub fn may_be_log(&self) -> bool {
-        self.header.is_some() || self.last_frame.is_some()
-    }
 }
 
 #[cfg(test)]
@@ -78,6 +73,5 @@ mod tests {
     fn a_stream_of_small_records_is_not_taken_for_a_log() {
         let mut frames = LogFrames::default();
         assert!(!(0..1000).any(|record| frames.note_write(32 + 24 * record, &[1; 24])));
-        assert!(!frames.may_be_log());
     }
 }

@@ -4,12 +4,10 @@
 //! the file's handles, and no `close` clears it. The calls that vouch for a file consult it:
 //!
 //! - The next `fsync` fails, and so does the next unlock. Each handle that was open at the time gets an error of its
-//!   own. They cannot fail for ever, because a database must be able to recover. A thread whose own `close` has failed
-//!   for a lost lock is not told again through a later handle that has written, and leaves the errors to others.
+//!   own. They cannot fail for ever, because a database must be able to recover.
 //! - A `rename` that would replace another file fails for as long as the record stands.
 //! - Any other `rename` or `link` fails at least once, and until an `fsync` has reported the loss. Programs try again, or
 //!   remove the old version and then try again. But a log that has lost its tail must still be rotated.
-//! - A `rename` of a directory above the file fails in the same way.
 //!
 //! The record goes when the file is emptied or removed, or is written again or touched after an `fsync` has reported the loss.
 //! If another node has emptied it, this one finds that out when the file is next given a name or path here.
@@ -45,10 +43,7 @@ struct Loss {
     /// How often the file had been emptied at some moment that is no earlier than the last of the lost writes.
     emptyings: Option<u32>,
     untold: Untold,
-    /// The thread whose `close` of its own descriptor has failed for a lost lock.
-    told_thread: Option<u32>,
     has_refused_a_name: bool,
-    has_refused_a_path: bool,
 }
 
 /// The errors that the next `fsync` and the next unlock must give: on a file, or through one handle.
@@ -76,18 +71,7 @@ impl LostWrites {
         let untold = Untold::default();
         untold.set(Some(error));
         let number = self.latest.get();
-        by_ino.insert(
-            ino,
-            Loss {
-                number,
-                error,
-                emptyings,
-                untold,
-                told_thread: None,
-                has_refused_a_name: false,
-                has_refused_a_path: false,
-            },
-        );
+        by_ino.insert(ino, Loss { number, error, emptyings, untold, has_refused_a_name: false });
     }
 
     pub fn is_crowded(&self) -> bool {
@@ -131,34 +115,15 @@ impl LostWrites {
     }
 
     fn tell(&self, opened: &OpenFile, take: impl Fn(&Untold) -> Option<Error>) -> Result<()> {
-        let has_written = opened.writable && opened.file().writes.get() != opened.writes_before;
-        let is_news =
-            |loss: &&Loss| !has_written || loss.told_thread.is_none_or(|it| Some(it) != opened.opener);
         let by_ino = self.by_ino.borrow();
-        let of_file = by_ino.get(&opened.file().ino).filter(is_news).and_then(|loss| take(&loss.untold));
+        let of_file = by_ino.get(&opened.file().ino).and_then(|loss| take(&loss.untold));
         take(&opened.untold).or(of_file).or(self.overflow.get()).map_or(Ok(()), Err)
-    }
-
-    /// A `close` of this handle has failed for a lost lock.
-    pub fn note_failed_close(&self, opened: &OpenFile, closer: Option<u32>) {
-        if let Some(loss) = self.by_ino.borrow_mut().get_mut(&opened.file().ino)
-            && closer == opened.opener
-        {
-            loss.told_thread = opened.opener;
-        }
     }
 
     /// The result of giving the file a new name.
     pub fn tell_naming(&self, ino: Ino) -> Result<()> {
         self.refuse_if(ino, |loss| {
             !std::mem::replace(&mut loss.has_refused_a_name, true) || loss.untold.fsync.get().is_some()
-        })
-    }
-
-    /// The result of moving a directory above the file.
-    pub fn tell_moving(&self, ino: Ino) -> Result<()> {
-        self.refuse_if(ino, |loss| {
-            !std::mem::replace(&mut loss.has_refused_a_path, true) || loss.untold.fsync.get().is_some()
         })
     }
 
@@ -169,12 +134,6 @@ impl LostWrites {
             return Err(loss.error);
         }
         self.overflow.get().map_or(Ok(()), Err)
-    }
-
-    /// Whether [`LostWrites::tell_moving`] would fail for any file.
-    pub fn would_refuse_a_path(&self) -> bool {
-        let refuses = |loss: &Loss| !loss.has_refused_a_path || loss.untold.fsync.get().is_some();
-        self.overflow.get().is_some() || self.by_ino.borrow().values().any(refuses)
     }
 
     /// Whether the file has a loss that an `fsync` has reported.

@@ -13,8 +13,6 @@ const PAGE_BYTES: usize = 4 * KIB;
 #[derive(Clone)]
 pub(crate) struct StoredPage {
     pub bytes: Bytes,
-    /// What each byte held before the first of these stores to it.
-    before: Bytes,
     /// Not zero for each byte that has been stored to.
     marks: Bytes,
     /// How many runs of such bytes there are.
@@ -22,9 +20,9 @@ pub(crate) struct StoredPage {
 }
 
 impl StoredPage {
-    fn new(bytes: Bytes, before: Bytes, marks: Vec<u8>) -> StoredPage {
+    fn new(bytes: Bytes, marks: Vec<u8>) -> StoredPage {
         let starts = marks.windows(2).filter(|pair| pair[0] == 0 && pair[1] != 0).count();
-        StoredPage { bytes, before, run_count: starts + usize::from(marks[0] != 0), marks: marks.into() }
+        StoredPage { bytes, run_count: starts + usize::from(marks[0] != 0), marks: marks.into() }
     }
 
     /// Whether a run goes on from the end of this page into the `next`.
@@ -48,24 +46,14 @@ impl StoredPage {
         }
     }
 
-    /// How many of the bytes that these stores replaced are no longer in `present`, and how many still are.
-    pub fn count_overtaken(&self, present: &[u8]) -> (usize, usize) {
-        let (overtaken, kept): (Vec<_>, Vec<_>) =
-            self.runs().flatten().partition(|&at| present.get(at) != self.before.get(at));
-        (overtaken.len(), kept.len())
-    }
-
     fn followed_by(&self, later: &StoredPage) -> StoredPage {
         let len = self.bytes.len().max(later.bytes.len());
         let (mut bytes, mut marks) = (self.bytes.to_vec(), self.marks.to_vec());
         bytes.resize(len, 0);
         marks.resize(len, 0);
-        let mut before = later.before.to_vec();
-        before.resize(len, 0);
-        self.runs().for_each(|run| before[run.clone()].copy_from_slice(&self.before[run]));
         later.paint(0, &mut bytes);
         marks.iter_mut().zip(&*later.marks).for_each(|(mark, later)| *mark |= later);
-        StoredPage::new(bytes.into(), before.into(), marks)
+        StoredPage::new(bytes.into(), marks)
     }
 }
 
@@ -80,7 +68,7 @@ impl Stores {
         let changed = pages.filter(|(_, (old, new))| old != new).map(|(offset, (old, new))| {
             let marks = old.iter().zip(new).map(|(old, new)| old ^ new).collect();
             // A copy, so that one page does not keep the memory of a whole request.
-            (offset, StoredPage::new(Bytes::copy_from_slice(new), Bytes::copy_from_slice(old), marks))
+            (offset, StoredPage::new(Bytes::copy_from_slice(new), marks))
         });
         Stores(changed.collect())
     }

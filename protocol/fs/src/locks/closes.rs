@@ -57,8 +57,7 @@ impl Locks {
     pub(super) async fn finish_closes(self, FinishCloses(ino): FinishCloses) -> bool {
         let Some(file) = self.files.file(ino) else { return true };
         let (host, began) = (self.session.host(), self.session.host().now());
-        // `close` itself waits for the locks of a process.
-        if file.locks.borrow().all().any(|(_, it)| !it.holder.is_of_process) {
+        if !file.locks.borrow().is_empty() {
             // A kernel whose queue is never empty must not keep a refusal from being given.
             let _or_it_is_too_busy = host.timeout(FINISH_TIME_MAX, self.session.kernel().catch_up()).await;
         }

@@ -15,7 +15,7 @@
 use larkfs_meta::{Lock, LockFamily, Refusal};
 
 use super::Locks;
-use crate::files::{File, OpenFile, User};
+use crate::files::{File, OpenFile, Sharer};
 use crate::writer::Lack;
 use crate::{Handle, Result};
 
@@ -34,13 +34,8 @@ fn is_of_presence(lock: &Lock) -> bool {
         && lock.range.end == lock.range.start + 1
 }
 
-/// A program has been granted `lock`.
-pub(super) fn note_grant(opened: &OpenFile, lock: &Lock) {
-    opened.shares_memory.update(|shares| shares || !lock.exclusive && is_of_presence(lock));
-}
-
 /// A program has tested or tried `lock`, and has `found` somebody in its way or not.
-pub(super) fn note_question(opened: &OpenFile, lock: &Lock, found: Option<User>) {
+pub(super) fn note_question(opened: &OpenFile, lock: &Lock, found: Option<Sharer>) {
     if lock.exclusive && is_of_presence(lock) {
         opened.found_user.set(found);
     }
@@ -49,14 +44,14 @@ pub(super) fn note_question(opened: &OpenFile, lock: &Lock, found: Option<User>)
 impl Locks {
     /// Who it is, if anybody is in the way of `lock`. The caller has the file's turn, so that no lock counts which is
     /// about to be refused.
-    pub(super) fn user_in_the_way(&self, file: &File, lock: &Lock) -> User {
+    pub(super) fn user_in_the_way(&self, file: &File, lock: &Lock) -> Sharer {
         let locks = file.locks.borrow();
         let mut others =
             locks.all().filter(|(owner, _)| *owner != lock.owner && owner.family == lock.owner.family);
         let neighbour = others.find(|(_, it)| !it.is_lost && it.within(&lock.range).next().is_some());
         // One that has lost stores leaves nothing behind that could be trusted.
-        let neighbour = neighbour.filter(|_| !self.files.has_lost_stores(file));
-        neighbour.map_or(User::Stranger, |(_, it)| User::Neighbour(it.lease))
+        let neighbour = neighbour.filter(|_| !self.files.has_failed_handle(file));
+        neighbour.map_or(Sharer::Stranger, |(_, it)| Sharer::Neighbour(it.lease))
     }
 
     /// For a lock that has just been granted. Of two machines that race, the later one finds the earlier one's lock,
@@ -72,7 +67,7 @@ impl Locks {
             return Ok(());
         }
         let is_shared_memory = if lock.range.start == SQLITE_PRESENCE_BYTE {
-            let size = self.metadata.getattr(file.ino).await?.attr.size;
+            let size = self.metadata.getattr(file.ino).await?.size;
             // A block that is being added may have been saved in part.
             let unit = if found.is_some() { SQLITE_INDEX_PAGE_BYTES } else { SQLITE_INDEX_BLOCK_BYTES };
             size == SQLITE_NEW_INDEX_BYTES || size > 0 && size.is_multiple_of(unit)
@@ -87,14 +82,14 @@ impl Locks {
         let may_join = match (oldest, found) {
             (Some((node, _)), _) => node == self.session.view().me(),
             (None, None) => true,
-            (None, Some(User::Stranger)) => false,
+            (None, Some(Sharer::Stranger)) => false,
             // It has left its stores in this machine's pages. Another machine may have come and gone since, though.
-            (None, Some(User::Neighbour(lease))) => {
+            (None, Some(Sharer::Neighbour(lease))) => {
                 self.writer.gather_writes(file.ino).await? == Lack::Nothing
                     && self.session.lease() == Some(lease)
             }
         };
-        if may_join && !self.files.has_lost_stores(file) {
+        if may_join && !self.files.has_failed_handle(file) {
             return Ok(());
         }
         self.session.host().meters().add("client_databases_refused", 1);

@@ -103,55 +103,6 @@ impl Plan {
         self.parts.extend(bytes.map(|bytes| (range.start, Part::Here(bytes))));
     }
 
-    /// The plan for some of the range. `None` if that goes beyond this plan, while the file does not end there.
-    pub fn part(&self, wanted: Range<u64>) -> Option<Plan> {
-        let mut plan = Plan::new(wanted, self.file_size);
-        let Range { start, end } = plan.range;
-        if start < self.range.start || end > self.range.end {
-            return None;
-        }
-        // What is wanted of a piece, in the file and in the piece.
-        let clip = |at: u64, len: u64| {
-            let (from, to) = (at.max(start), end.min(at + len));
-            (from < to).then(|| (from..to, from - at..to - at))
-        };
-        let first = self.parts.range(..=start).next_back().map_or(start, |(&at, _)| at);
-        let parts = self.parts.range(first..end).filter_map(|(&at, part)| {
-            clip(at, part.len()).map(|(range, within)| (range.start, part.slice(within)))
-        });
-        let coats = self.coats.iter().filter_map(|(covered, paint)| {
-            let (range, within) = clip(covered.start, covered.end - covered.start)?;
-            let paint = match paint {
-                Paint::Bytes(bytes) => Paint::Bytes(bytes.slice(within.start as usize..within.end as usize)),
-                Paint::Hole => Paint::Hole,
-                Paint::Stores(page, skipped) => Paint::Stores(page.clone(), skipped + within.start as usize),
-            };
-            Some((range, paint))
-        });
-        (plan.parts, plan.coats) = (parts.collect(), coats.collect());
-        Some(plan)
-    }
-
-    /// Whether both are sure to give the same bytes. Those that are at hand are not compared.
-    pub fn is_same(&self, other: &Plan) -> bool {
-        let is_same_part = |((at, part), (other_at, other)): ((&u64, &Part), (&u64, &Part))| {
-            at == other_at && part.span().is_some() && part.span() == other.span()
-        };
-        self.range == other.range
-            && self.coats.is_empty()
-            && other.coats.is_empty()
-            && self.parts.len() == other.parts.len()
-            && self.parts.iter().zip(&other.parts).all(is_same_part)
-    }
-
-    /// About how much memory it keeps alive.
-    pub fn bytes(&self) -> usize {
-        let here = self.parts.values().filter(|part| !matches!(part, Part::Stored(_))).map(Part::len);
-        let coats = self.coats.iter().filter(|(_, it)| !matches!(it, Paint::Hole));
-        let data: u64 = here.chain(coats.map(|(range, _)| range.end - range.start)).sum();
-        data as usize + (self.parts.len() + self.coats.len()) * 2 * size_of::<(u64, Part)>()
-    }
-
     pub fn spans(&self) -> Vec<Span> {
         self.parts.values().filter_map(Part::span).collect()
     }

@@ -10,7 +10,6 @@ use larkfs_meta::{Attr, Entry, InodeView, Kind, Name, Token};
 
 use super::Session;
 use super::tokens::{Page, Ticket, Tokens};
-use crate::Stat;
 
 impl Session {
     pub fn cached_inode(&self, ino: Ino, offset: Option<u64>) -> Option<Rc<InodeView>> {
@@ -30,9 +29,9 @@ impl Session {
     }
 
     /// These attributes, or the newer ones that a token covers.
-    pub fn stat(&self, attr: Attr) -> Stat {
+    pub fn newest(&self, attr: Attr) -> Attr {
         let newest = self.cached_inode(attr.ino, None).map(|view| view.attr);
-        Stat { attr: newest.filter(|it| it.version >= attr.version).unwrap_or(attr) }
+        newest.filter(|it| it.version >= attr.version).unwrap_or(attr)
     }
 
     /// Which call brought the token for the file's pages. An equal result later shows that it was held throughout.

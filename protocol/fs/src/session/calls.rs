@@ -18,7 +18,6 @@ use larkfs_meta::{
 };
 
 use super::Session;
-use super::invalidations::TRUNCATION_PATIENCE;
 use crate::{Error, Result};
 
 /// How long a change waits for news of the first shards before it says that there are none.
@@ -75,22 +74,11 @@ pub(crate) struct Order {
 
 /// Whoever is waiting for a change.
 #[derive(Clone)]
-pub(crate) struct Waiter {
-    waiting: Weak<()>,
-    session: Session,
-    /// The lease under which it began to wait.
-    lease: Option<LeaseId>,
-}
+pub(crate) struct Waiter(pub(super) Weak<()>);
 
 impl Waiter {
-    /// It is the author of `session`, and has gone once `waiting` is dropped.
-    pub fn new(session: &Session, waiting: &Rc<()>) -> Waiter {
-        Waiter { waiting: Rc::downgrade(waiting), session: session.clone(), lease: session.lease() }
-    }
-
     pub fn has_gone(&self) -> bool {
-        self.waiting.strong_count() == 0
-            || self.session.lease() != self.lease && self.session.is_author_dying()
+        self.0.strong_count() == 0
     }
 }
 
@@ -136,12 +124,12 @@ impl Session {
         let request = |lease, complaint| Ask { lease, query: query.clone(), complaint };
         let answered = match query {
             _ if is_holder => {
-                self.call(shard, false, |lease, complaint| AskAsHolder(request(lease, complaint))).await
+                self.call(shard, |lease, complaint| AskAsHolder(request(lease, complaint))).await
             }
             Query::TestLock { wait, .. } if !wait.is_zero() => {
-                self.call(shard, false, |lease, complaint| AskAndWait(request(lease, complaint))).await
+                self.call(shard, |lease, complaint| AskAndWait(request(lease, complaint))).await
             }
-            _ => self.call(shard, false, request).await,
+            _ => self.call(shard, request).await,
         };
         let Some((answer, granted)) = answered else { return unanswerable() };
         if let (Query::List { dir, after, .. }, Ok(Found::Page { entries, last })) = (&query, &answer.outcome)
@@ -187,23 +175,14 @@ impl Session {
         }
         let mut surrendered = self.let_go(touches);
         surrendered.retain(|(token, _)| token.ino().shard() == shard);
-        let resize = change.resized_file().and_then(|ino| Some((ino, self.0.kernel.unfinished_resize(ino)?)));
-        let answer = self.send(shard, surrendered, Some(change), caller, is_wanted, resize.is_some()).await;
-        if let Some((ino, finished)) = resize {
-            let (session, hold) = (self.clone(), (Token::MinSize(ino), answer.serial));
-            self.host().spawn(async move {
-                finished.await;
-                session.surrender(shard, vec![hold]).await;
-            });
-        }
-        answer
+        self.send(shard, surrendered, Some(change), caller, is_wanted).await
     }
 
     async fn strike_off_displaced(&self, shard: ShardId) {
         let Some((change, number)) = self.strike_off_due(shard) else { return };
         let session = self.clone();
         let strike_off = async move {
-            session.send(shard, Vec::new(), Some(change), None, |_| true, false).await;
+            session.send(shard, Vec::new(), Some(change), None, |_| true).await;
             session.note_struck_off(shard, number);
         };
         self.run_detached(strike_off.boxed_local()).await;
@@ -211,7 +190,7 @@ impl Session {
 
     /// Tells the manager of tokens that have been let go of.
     pub(super) async fn surrender(&self, shard: ShardId, tokens: Vec<(Token, Serial)>) {
-        self.send(shard, tokens, None, None, |_| true, false).await;
+        self.send(shard, tokens, None, None, |_| true).await;
     }
 
     /// Gives the change its id once, and sends it until it is answered.
@@ -222,12 +201,11 @@ impl Session {
         change: Option<Change>,
         caller: Option<Rc<Caller>>,
         is_wanted: impl Fn(LeaseId) -> bool,
-        holds_size: bool,
     ) -> Answer<Done> {
         let _call = self.begin_call(shard, change == Some(Change::LeaveRoll)).await;
         self.0
             .invalidations
-            .wait(shard, TRUNCATION_PATIENCE, |_, pages| {
+            .wait(shard, |_, pages| {
                 pages.is_none_or(|ino| surrendered.iter().any(|(token, _)| *token == Token::Pages(ino)))
             })
             .await;
@@ -245,16 +223,16 @@ impl Session {
             still_read: self.0.files.still_read(surrendered.iter().map(|(token, _)| token)),
             change: if is_wanted(lease) { change.clone() } else { Some(Change::Withdraw) },
             caller: caller.as_deref().cloned(),
-            holds_size,
+            holds_size: false,
             complaint,
         };
         self.host().meters().add("client_submits", 1);
-        let answer = match self.call(shard, change.as_ref().is_some_and(has_waiter), request).await {
+        let answer = match self.call(shard, request).await {
             Some((answer, _)) => answer,
             None => {
                 let withdrawal =
                     |lease, complaint| Submit { change: Some(Change::Withdraw), ..request(lease, complaint) };
-                match self.call(shard, false, withdrawal).await {
+                match self.call(shard, withdrawal).await {
                     Some((answer, _)) if answer.outcome != Ok(Done::Withdrawn) => answer,
                     _ => unanswerable(),
                 }
@@ -289,7 +267,6 @@ impl Session {
     async fn call<R, T>(
         &self,
         shard: ShardId,
-        has_waiter: bool,
         request: impl Fn(LeaseId, bool) -> R,
     ) -> Option<(Answer<T>, Vec<Token>)>
     where
@@ -297,10 +274,7 @@ impl Session {
     {
         let mut search = self.0.router.search(shard);
         loop {
-            let lease = match has_waiter {
-                true => self.wait_for_news_of_kills().await,
-                false => self.wait_for_lease().await.id,
-            };
+            let lease = self.wait_for_lease().await.id;
             let ticket = self.0.tokens.borrow_mut().begin_call(self.host().now());
             scopeguard::defer!(self.0.tokens.borrow_mut().end_call(ticket));
             let answer = match search.attempt(|complaint| request(lease, complaint)).await {
@@ -328,15 +302,6 @@ impl Session {
             return Some((answer, granted));
         }
     }
-}
-
-/// Whether a change is of a kind that is withdrawn if its program is killed.
-fn has_waiter(change: &Change) -> bool {
-    use Change::*;
-    matches!(
-        change,
-        Create { .. } | Link { .. } | Remove { .. } | Rename { .. } | SetAttr { .. } | SetXattr { .. }
-    )
 }
 
 fn unanswerable<T>() -> Answer<T> {

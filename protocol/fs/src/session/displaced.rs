@@ -32,21 +32,6 @@ impl Session {
         }
     }
 
-    /// Waits until this node's map shows that the leases are over. Its changes then bear later stamps than those of the
-    /// locks that were held under them (see `sight.rs`).
-    pub async fn await_news_of_ends(&self, leases: &[LeaseId]) {
-        let view = &self.0.view;
-        // A council that was founded anew may never have heard of the lease.
-        let is_over = |&lease: &LeaseId| {
-            view.map().version >= lease.epoch
-                && (view.has_expired(lease) || view.map().lease_of(lease.node) != Some(lease))
-        };
-        if !leases.iter().all(is_over) {
-            view.map_wanted().notify();
-            view.map_changed().wait_until(|| leases.iter().all(is_over)).await;
-        }
-    }
-
     /// Returns the change that the shard has yet to be sent, and the number to give [`Session::note_struck_off`].
     pub(super) fn strike_off_due(&self, shard: ShardId) -> Option<(Change, u64)> {
         let (displaced, told) = (self.0.displaced.borrow(), self.with_shard(shard, |state| state.struck_off));

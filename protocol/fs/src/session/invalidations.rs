@@ -6,21 +6,13 @@
 use std::cell::{Cell, RefCell};
 use std::collections::{BTreeMap, BTreeSet};
 use std::rc::Rc;
-use std::time::Duration;
 
 use futures::FutureExt;
-use futures::future::join_all;
 use larkfs_base::{Ino, ShardId};
 use larkfs_host::{Host, Signal};
 use larkfs_meta::Term;
 
-use crate::files::OpenFiles;
-use crate::{Forgetting, Kernel};
-
-/// For a wait that a truncation on this machine may well be waiting for. See [`PendingInvalidations::wait`].
-pub(super) const TRUNCATION_PATIENCE: Duration = Duration::from_millis(250);
-/// For the other waits. Most truncations have ended by then, so programs are seldom held.
-pub(super) const LONG_PATIENCE: Duration = Duration::from_secs(1);
+use crate::Forgetting;
 
 /// The term that granted the token, and the inode if the invalidation is of pages.
 type Pending = (Term, Option<Ino>);
@@ -31,8 +23,6 @@ pub(super) struct PendingInvalidations(Rc<State>);
 
 struct State {
     host: Host,
-    files: OpenFiles,
-    kernel: Rc<dyn Kernel>,
     items: RefCell<BTreeMap<(ShardId, u64), Pending>>,
     /// The numbers of the items that are about pages, so that a question about one file needs no search.
     of_pages: RefCell<BTreeSet<(Ino, u64)>>,
@@ -41,17 +31,9 @@ struct State {
 }
 
 impl PendingInvalidations {
-    pub fn new(host: &Host, files: &OpenFiles, kernel: Rc<dyn Kernel>) -> PendingInvalidations {
+    pub fn new(host: &Host) -> PendingInvalidations {
         let (items, of_pages, next, changed) = Default::default();
-        PendingInvalidations(Rc::new(State {
-            host: host.clone(),
-            files: files.clone(),
-            kernel,
-            items,
-            of_pages,
-            next,
-            changed,
-        }))
+        PendingInvalidations(Rc::new(State { host: host.clone(), items, of_pages, next, changed }))
     }
 
     /// Remembers an invalidation until the kernel has carried it out.
@@ -83,60 +65,15 @@ impl PendingInvalidations {
     }
 
     /// Waits for those of the shard's present invalidations that `matters` selects.
-    ///
-    /// While the kernel truncates a file, it writes none of that file's dirty pages and so cannot drop them. It drops
-    /// them all by itself once the truncation has been answered. That may be waiting for another node's truncation, and
-    /// that one for us. So after `patience`, programs are kept from such a file's pages instead, until those have gone.
-    /// The same goes for a page whose write-back is held for a slow save (`Writer::save_stores`).
-    pub async fn wait(
-        &self,
-        shard: ShardId,
-        patience: Duration,
-        matters: impl Fn(Term, Option<Ino>) -> bool,
-    ) {
+    pub async fn wait(&self, shard: ShardId, matters: impl Fn(Term, Option<Ino>) -> bool) {
         let before = self.0.next.get();
-        self.wait_while(patience, |patient| {
-            self.any(shard, before, |term, pages| {
-                matters(term, pages) && (patient || !pages.is_some_and(|ino| self.0.files.keeps_pages(ino)))
-            })
-        })
-        .await;
-        let left: BTreeSet<Ino> = (self.0.items.borrow().range((shard, 0)..(shard, before)))
-            .filter_map(|(_, &(term, pages))| pages.filter(|_| matters(term, pages)))
-            .collect();
-        let hide = |ino| {
-            let all = self.clone();
-            let gone = async move { all.0.changed.wait_until(|| !all.has_pages_before(ino, before)).await };
-            self.0.kernel.hide_pages(ino, gone.boxed_local())
-        };
-        join_all(left.into_iter().map(hide)).await;
+        self.0.changed.wait_until(|| !self.any(shard, before, &matters)).await;
     }
 
-    /// For the pages of one file. It gives up on those that a truncation keeps, and so must not be what other nodes rely on.
+    /// The same for the pages of one file.
     pub async fn wait_for_pages(&self, ino: Ino) {
         let before = self.0.next.get();
-        self.wait_while(TRUNCATION_PATIENCE, |patient| {
-            self.has_pages_before(ino, before) && (patient || !self.0.files.is_truncating(ino))
-        })
-        .await;
-    }
-
-    /// The same, however long a truncation takes.
-    pub async fn wait_for_all_pages(&self, ino: Ino) {
-        let before = self.0.next.get();
         self.0.changed.wait_until(|| !self.has_pages_before(ino, before)).await;
-    }
-
-    /// `is_pending` is told whether files that keep their pages still count.
-    async fn wait_while(&self, patience: Duration, is_pending: impl Fn(bool) -> bool) {
-        let mut patient = true;
-        loop {
-            let done = self.0.changed.wait_until(|| !is_pending(patient));
-            if self.0.host.timeout(if patient { patience } else { TRUNCATION_PATIENCE }, done).await.is_ok() {
-                return;
-            }
-            patient = false;
-        }
     }
 
     pub async fn wait_until_empty(&self) {

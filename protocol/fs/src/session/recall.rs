@@ -11,7 +11,6 @@ use larkfs_host::Work;
 use larkfs_meta::{Answer, Recall, Serial, Term, Token};
 
 use super::Session;
-use super::invalidations::{LONG_PATIENCE, TRUNCATION_PATIENCE};
 use super::tokens::{Held, Ticket};
 
 /// A node may hold a hundred thousand tokens. Letting go of them all in one step would hold its lock for too long.
@@ -86,11 +85,10 @@ impl Session {
             [Token::Location(dir)] => self.0.kernel.relocate(dir, moved_to).await,
             _ => {}
         }
-        let patience = if is_truncation { TRUNCATION_PATIENCE } else { LONG_PATIENCE };
         let has_changed = |ino| tokens.contains(&Token::Pages(ino)) || tokens.contains(&Token::Size(ino));
         self.0
             .invalidations
-            .wait(shard, patience, |term, pages| term < serial.term || pages.is_none_or(has_changed))
+            .wait(shard, |term, pages| term < serial.term || pages.is_none_or(has_changed))
             .await;
         if let Some(ino) = resized.filter(|&ino| is_truncation && self.0.files.is_read(ino)) {
             self.0.kernel.shrink(ino, size).await;
@@ -111,6 +109,7 @@ impl Session {
         let mut were_held = Vec::new();
         for token in tokens {
             let Some(held) = self.0.tokens.borrow_mut().let_go(&token) else { continue };
+            self.0.kernel.expire(&token);
             self.take_back_loan(&token, &held);
             let last_serial = self.with_shard(token.ino().shard(), |state| state.last_serial);
             were_held.push((token, held.serial.max(last_serial)));
@@ -126,6 +125,7 @@ impl Session {
     /// The tokens leave the table at once. Their memory is freed in steps.
     fn let_go_of_shard(&self, shard: ShardId) {
         let mut tokens = self.0.tokens.borrow_mut().take_shard(shard);
+        self.0.kernel.expire_shard(shard);
         self.host().charge(Work::Items(tokens.len()));
         // Reads and writes of a file wait for its own pages to be dropped, so those are tracked one by one.
         for (token, held) in
@@ -150,7 +150,6 @@ impl Session {
     fn take_back_loan(&self, token: &Token, held: &Held) {
         if held.lent {
             let ino = token.ino();
-            self.0.files.file(ino).inspect(|file| file.has_had_pages.set(true));
             self.0.invalidations.track(
                 ino.shard(),
                 held.serial.term,
@@ -178,14 +177,6 @@ impl Session {
             self.let_go(vec![Token::Pages(ino)]);
         }
         self.wait_for_pages(ino).await;
-    }
-
-    /// As [`Session::drop_pages`], but it also waits for a truncation that keeps the kernel from dropping them.
-    pub async fn drop_pages_fully(&self, ino: Ino) {
-        if self.pages_held_since(ino).is_some() {
-            self.let_go(vec![Token::Pages(ino)]);
-        }
-        self.0.invalidations.wait_for_all_pages(ino).await;
     }
 
     pub async fn wait_for_pages(&self, ino: Ino) {

@@ -21,7 +21,7 @@ impl Session {
         for file in self.0.files.all().iter().filter(|file| self.has_locks_in_doubt(file)) {
             self.0.unsure_files.borrow_mut().insert(file.ino);
             if !file.is_reclaiming.replace(true) {
-                self.host().spawn(self.by(None).keep_reclaiming(self.0.files.count_open(file.ino)));
+                self.host().spawn(self.clone().keep_reclaiming(self.0.files.count_open(file.ino)));
             }
         }
     }
@@ -57,19 +57,20 @@ impl Session {
 
     /// Another node may have taken the owner's locks, and written under them.
     fn lose_locks(&self, locked: &File, owner: LockOwner) {
-        let Some(holder) = locked.locks.borrow().of(owner).map(|holding| holding.holder) else { return };
-        tracing::warn!(ino = %locked.ino, process = holder.locker, "a lock was lost while this node was away");
+        let Some(user) = locked.locks.borrow().of(owner).map(|holding| holding.user) else { return };
+        tracing::warn!(ino = %locked.ino, uid = user.0, "a lock was lost while this node was away");
         self.host().meters().add("client_locks_lost", 1);
-        locked.lock_losses.update(|losses| losses + 1);
-        self.give_up_writes(locked, Error::LockLost);
-        let mut has_dropped_writes = false;
-        for file in self.0.files.all().iter().filter(|file| file.ino != locked.ino) {
-            has_dropped_writes |= self.forfeit_writes(file, &[holder], Error::LockLost);
+        for file in self.0.files.all() {
+            if file.ino == locked.ino || user.is_among(&file.buffer.borrow().users()) {
+                file.lock_losses.update(|losses| losses + 1);
+                self.fence(&file, Error::LockLost);
+            }
         }
-        if let Some(holding) = locked.locks.borrow_mut().of_mut(owner) {
-            holding.is_lost = true;
-            holding.has_dropped_writes |= has_dropped_writes;
-        }
+        locked.locks.borrow_mut().of_mut(owner).into_iter().for_each(|holding| holding.is_lost = true);
+    }
+
+    pub fn note_change_of_locks(&self) {
+        self.0.locks_changed.notify();
     }
 
     /// Ends a moment after a lock has been taken, given up, given back or lost.

@@ -61,11 +61,6 @@ impl Listing {
 }
 
 impl Session {
-    /// `None` unless writes may be accepted at this instant.
-    pub fn stay_if_listed(&self, file: &Rc<File>) -> Option<Stay> {
-        file.listing.lease.get().map(|_| self.stay(file))
-    }
-
     fn stay(&self, file: &Rc<File>) -> Stay {
         self.note_use(file);
         Stay { file: file.clone(), _counted: file.listing.stays.clone() }
@@ -80,7 +75,6 @@ impl Session {
     }
 
     /// A program is opening the file for writing, so what it writes mends the losses that the file has had until now.
-    /// It may be a job that is run again, so the manager also has the file's other writers save what killed programs have left.
     pub async fn note_opening(&self, file: &File) {
         let ino = file.ino;
         self.await_marks(file).await;
@@ -88,7 +82,7 @@ impl Session {
         let is_own = |it: &ListedWriter| Some(it.id()) == self.writer_id();
         if matches!(answer, Ok(Found::Writers(it)) if it.loss.is_some() || !it.listed.iter().all(is_own)) {
             let note = Change::NoteWriter { ino, note: WriterNote::Opening };
-            let (session, order) = (self.by(None), Order::new(ino.shard(), note, Vec::new()));
+            let (session, order) = (self.clone(), Order::new(ino.shard(), note, Vec::new()));
             self.run_detached(async move { session.submit(order).await }).await;
         }
     }
@@ -197,7 +191,7 @@ impl Session {
 
     fn start_task(&self, file: &File) {
         if !file.listing.has_task.replace(true) {
-            self.host().spawn(self.by(None).keep_listing_true(self.0.files.count_open(file.ino)));
+            self.host().spawn(self.clone().keep_listing_true(self.0.files.count_open(file.ino)));
         }
     }
 
@@ -236,11 +230,11 @@ impl Session {
 
     fn note_due(&self, file: &File) -> Option<WriterNote> {
         let listing = &file.listing;
-        let is_kept = || {
-            listing.kept_until.get() > self.host().now() && self.0.files.may_be_mapped_for_writing(file.ino)
-        };
+        let is_kept =
+            || listing.kept_until.get() > self.host().now() && self.0.files.is_open_for_writing(file);
         // Writes from an earlier lease may yet be dropped. Listed anew, they would mark a version that was made since.
-        let has_earlier_writes = || file.buffer.borrow().batches.iter().any(|it| it.lease != self.lease());
+        let has_earlier_writes =
+            || !file.buffer.borrow().batches.is_empty() && file.lease_at_write.get() != self.lease();
         match listing.lease.get() {
             _ if listing.is_changing.get() => None,
             _ if listing.owes_loss.take() => {

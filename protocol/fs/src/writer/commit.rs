@@ -8,14 +8,12 @@ use std::time::Duration;
 
 use futures::future::select;
 use larkfs_base::{Ino, Instant, MIB};
-use larkfs_meta::{
-    Attr, Caller, Change, Done, Refusal, Revocation, SetAttr, Token, WRITES_PER_COMMIT_MAX, Write,
-};
+use larkfs_meta::{Attr, Caller, Change, Done, Refusal, Revocation, SetAttr, Token, WRITES_PER_COMMIT_MAX};
 
 use super::{STUCK_RETRY_PAUSE, Writer};
 use crate::files::buffer::{AttachedChange, Batch, Stage};
-use crate::files::{File, Open};
-use crate::session::{Order, Waiter};
+use crate::files::{File, Open, User};
+use crate::session::Order;
 use crate::{Error, Result};
 
 pub(super) const COMMIT_DELAY: Duration = Duration::from_secs(1);
@@ -37,12 +35,10 @@ impl Writer {
         if file.owes_stamp() {
             self.stamp(file.clone()).await;
         }
-        self.await_drops(file).await;
         Ok(())
     }
 
-    /// Afterwards every `read` sees the writes, but another node's mappings may not yet.
-    pub(super) async fn make_durable(&self, file: &Rc<File>) -> Result<()> {
+    async fn make_durable(&self, file: &Rc<File>) -> Result<()> {
         self.seal(file);
         let wanted = {
             let mut buffer = file.buffer.borrow_mut();
@@ -78,6 +74,7 @@ impl Writer {
         &self,
         file: &File,
         set: SetAttr,
+        user: Option<User>,
         caller: Option<Rc<Caller>>,
     ) -> Result<Option<Attr>> {
         let change = Rc::new(AttachedChange { set, caller, outcome: Cell::new(None) });
@@ -86,9 +83,8 @@ impl Writer {
             // A change of a hidden caller's can be sent back for its kernel to judge, and writes cannot.
             && change.caller.as_ref().is_none_or(|caller| !caller.is_hidden)
             && !file.owes_stamp()
-            // The batch is held back only for the locks of its own authors.
-            && self.session.author().is_none_or(|author| last.authors.contains_key(&author))
-            && last.forfeited.is_none()
+// The batch is held back only for the locks of its own users.
+&& user.is_none_or(|user| last.users.contains(&user))
             && !last.sent
             && !last.is_tentative()
             && last.stores().is_none()
@@ -120,7 +116,6 @@ impl Writer {
                 Step::End => break,
             }
         }
-        file.has_shown_stores.set(false);
         self.dirty.files.borrow_mut().remove(&file.ino);
     }
 
@@ -166,25 +161,21 @@ impl Writer {
     async fn commit(&self, file: &Rc<File>) {
         let ino = file.ino;
         self.session.await_marks(file).await;
-        let authors = file.buffer.borrow().authors();
-        self.session.await_locks(Some(file), &authors).await;
-        let lease = self.lease_for_commit(file).await;
+        let users = file.buffer.borrow().users();
+        let lease = self.session.await_locks(Some(file), &users).await;
         let turn = file.take_turn().await;
         self.give_up_abandoned(file);
-        if self.session.must_await_locks(Some(file), &file.buffer.borrow().authors()) {
+        if self.session.must_await_locks(Some(file), &file.buffer.borrow().users()) {
             return;
         }
         let lock_losses = file.lock_losses.get();
         let (mut writes, mut mtime, mut appends, mut revoke) = (Vec::new(), None, false, Revocation::Nothing);
         let (mut attached, mut is_tentative) = (None, false);
-        let is_ready =
-            |batch: &&mut Batch| matches!(batch.stage, Stage::Ready(_)) && batch.lease == Some(lease);
+        let is_ready = |batch: &&mut Batch| matches!(batch.stage, Stage::Ready(_));
         for batch in
             file.buffer.borrow_mut().batches.iter_mut().take_while(is_ready).take(BATCHES_PER_COMMIT_MAX)
         {
-            // A hole is looked for in the file as it was before the commit, and an earlier append may land in it.
-            let must_be_first = batch.expects_hole() && mtime.is_some();
-            if must_be_first || writes.len() + batch.write_count() > WRITES_PER_COMMIT_MAX {
+            if writes.len() + batch.write_count() > WRITES_PER_COMMIT_MAX {
                 break;
             }
             batch.sent = true;
@@ -199,8 +190,6 @@ impl Writer {
             }
         }
         let Some(mtime) = mtime else { return };
-        let is_conditional = file.buffer.borrow().has_forsaken();
-        writes.extend(is_conditional.then(|| Write::ExpectVersion(file.buffer.borrow().version)));
         let then = attached.as_ref().map(|change| change.set);
         let caller = attached.as_ref().and_then(|change| change.caller.clone());
         let is_awaited_and_last = {
@@ -209,17 +198,20 @@ impl Writer {
             buffer.batches.back().is_some_and(|last| last.sent && last.is_last_round() && is_awaited(last))
         };
         let listing = is_awaited_and_last.then(|| self.session.begin_leaving(file)).flatten();
-        let skips_wait = file.is_unattended.get()
-            && !is_tentative
-            && file.buffer.borrow().batches.iter().any(Batch::has_stores);
         let order = Order::new(
             ino.shard(),
-            Change::Commit { ino, writes, mtime, revoke, then, is_last: listing.is_some(), skips_wait },
+            Change::Commit {
+                ino,
+                writes,
+                mtime,
+                revoke,
+                then,
+                is_last: listing.is_some(),
+                skips_wait: false,
+            },
             vec![Token::Inode(ino)],
         );
-        let waiter = Some(Waiter::new(&self.session, &file.commit_waiter.borrow()));
-        let outcome =
-            self.session.submit(Order { only_under: Some(lease), caller, waiter, ..order }).await.outcome;
+        let outcome = self.session.submit(Order { only_under: Some(lease), caller, ..order }).await.outcome;
 
         if listing.is_some() {
             self.session.end_leaving(file, listing.filter(|_| !matches!(outcome, Ok(Done::Inode(_)))));
@@ -229,22 +221,10 @@ impl Writer {
         self.dirty.lacks_metadata_room.set(outcome == Err(Refusal::NoSpace));
         match outcome {
             Ok(Done::Inode(attr)) => {
-                file.saves.update(|saves| saves + 1);
-                if skips_wait {
-                    self.owe_drops(file);
-                }
                 attached.inspect(|change| change.outcome.set(Some(attr)));
                 let mut buffer = file.buffer.borrow_mut();
-                // Appends have landed behind another node's, further on than the kernel thinks.
-                if appends && self.files.is_behind(ino, attr.size) {
-                    self.session.grow(ino, attr.size);
-                }
-                if buffer.batches.iter().take(sent).any(Batch::has_lost_its_caller) {
-                    self.session.make_up_for_answer(ino);
-                }
                 buffer.size_hint = buffer.size_hint.max(attr.size);
-                (buffer.last_saved, buffer.version) = (self.session.host().now(), attr.version);
-                self.dirty.last_saved.set(buffer.last_saved);
+                self.dirty.last_saved.set(self.session.host().now());
                 for batch in buffer.batches.iter().take(sent) {
                     batch.saved().inspect(|saved| self.cache.offer(saved.segment(), batch.data()));
                     batch.tell_caller(Ok(()));
@@ -263,22 +243,11 @@ impl Writer {
             }
             // Writes whose lock was lost meanwhile get no second try.
             Err(refusal @ (Refusal::Fenced | Refusal::Changed)) if is_unlocked_or_still_locked => {
-                if is_conditional && refusal == Refusal::Changed {
-                    Self::outdate_forsaken(file);
-                }
                 for batch in file.buffer.borrow_mut().batches.iter_mut().take(sent) {
                     batch.sent = false;
                     batch.refusals += u32::from(refusal == Refusal::Changed);
                     self.start_saving(file, batch);
                 }
-                // Stores are merged anew, but a write that needs a hole has nothing else to try.
-                file.buffer.borrow_mut().batches.retain(|batch| {
-                    let has_failed = batch.expects_hole() && batch.refusals > 0;
-                    if has_failed {
-                        batch.tell_caller(Err(refusal.into()));
-                    }
-                    !has_failed
-                });
                 let is_fenced = refusal == Refusal::Fenced;
                 let meter = if is_fenced { "client_commits_fenced" } else { "client_merges_refused" };
                 self.session.host().meters().add(meter, 1);
@@ -296,7 +265,7 @@ impl Writer {
                     Err(refusal) => refusal.into(),
                 };
                 file.buffer.borrow_mut().batches.iter_mut().for_each(|batch| batch.sent = false);
-                self.session.give_up_writes(file, error);
+                self.session.fence(file, error);
             }
         }
         file.commits.update(|commits| commits + 1);

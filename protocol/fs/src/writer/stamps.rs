@@ -20,7 +20,7 @@ impl Writer {
         if file.is_being_stamped.replace(true) {
             return;
         }
-        let (writer, open) = (self.by(None), self.files.count_open(file.ino));
+        let (writer, open) = (self.clone(), self.files.count_open(file.ino));
         self.session.host().spawn(async move {
             while open.file.owes_stamp() && writer.files.may_be_mapped_for_writing(open.file.ino) {
                 writer.session.host().sleep(COMMIT_DELAY).await;
@@ -35,7 +35,7 @@ impl Writer {
 
     /// Afterwards no stamp is under way for the stores so far, so times that are set then will stay.
     pub(super) async fn stamp(&self, file: Rc<File>) {
-        let (writer, wanted) = (self.by(None), file.stamps_owed.get());
+        let (writer, wanted) = (self.clone(), file.stamps_owed.get());
         let stamp = async move {
             let _turn = file.stamping.take(1).await;
             while file.stamps_done.get() < wanted {
@@ -48,7 +48,7 @@ impl Writer {
         self.session.run_detached(stamp).await
     }
 
-    /// Stores from before a lapse must leave no trace on a later save. Their program may have been killed, or lost its lock.
+    /// Stores from before a lapse must leave no trace on a later save.
     async fn is_stamp_moot(&self, file: &File, lease: LeaseId) -> bool {
         let Some((_, time)) = file.stamp_owed_since.get().filter(|&(then, _)| then != Some(lease)) else {
             return false;

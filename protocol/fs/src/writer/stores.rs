@@ -9,22 +9,20 @@
 
 use std::collections::BTreeSet;
 use std::ops::Range;
-use std::pin::pin;
 use std::rc::Rc;
-use std::time::Duration;
 
-use futures::future::{join_all, select};
-use larkfs_base::{Bytes, Ino, Instant, KIB};
+use futures::future::join_all;
+use larkfs_base::{Bytes, Ino, KIB};
 use larkfs_cache::Location;
 use larkfs_host::{Lane, Work};
 use larkfs_meta::{Extent, FILE_BYTES_MAX, InodeView, Refusal, Revocation, WRITES_PER_COMMIT_MAX};
 
 use super::{EDIT_CHARGE_BYTES_MIN, STUCK_RETRY_PAUSE, Writer};
 use crate::files::File;
-use crate::files::buffer::{Batch, Edit, Round};
+use crate::files::buffer::{Edit, Round};
 use crate::files::stores::{StoredPage, Stores};
 use crate::reader::Plan;
-use crate::{Error, Handle, Place, Result};
+use crate::{Error, Place, Result};
 
 /// Adjacent pages with no more runs than this are written as those runs.
 const FEW_RUNS: usize = 8;
@@ -36,11 +34,8 @@ const REFUSALS_MAX: u32 = 8;
 const FETCHES_MAX: usize = 8;
 /// More than this is compared outside the node's lock.
 const COMPARED_IN_PLACE_BYTES_MAX: usize = 16 * KIB;
-/// Once a drop has lasted this long, other nodes no longer wait for the saves that hold it up.
-const DROP_DELAY_MAX: Duration = Duration::from_secs(2);
-const OTHERS_DROPS_TIME: Duration = Duration::from_millis(200);
 
-pub(super) type Pages = Vec<(u64, StoredPage)>;
+type Pages = Vec<(u64, StoredPage)>;
 
 /// Adjacent pages that are written in one way.
 struct Stretch {
@@ -50,18 +45,17 @@ struct Stretch {
 }
 
 impl Writer {
-    pub async fn write_stores(
-        &self,
-        handle: Handle,
-        offset: u64,
-        old: Option<Bytes>,
-        new: Bytes,
-    ) -> Result<()> {
-        let file = self.files.opened(handle)?.file().clone();
-        let host = self.session.host();
-        self.dirty.last_stores.set(host.now());
+    pub async fn write_stores(&self, ino: Ino, offset: u64, old: Bytes, new: Bytes) -> Result<()> {
+        assert_eq!(old.len(), new.len());
+        let (host, file) = (self.session.host(), self.files.file(ino).ok_or(Error::BadHandle)?);
+        // The kernel does not say who has stored. It was somebody who has the file open for reading and writing.
+        let check_mappers = || {
+            self.session.sync_lease();
+            let mappers = self.files.mappers(&file);
+            mappers.iter().try_for_each(|opened| self.session.check_user(opened.user))?;
+            Ok::<_, Error>(mappers)
+        };
         let buffered = async {
-            let old = old.filter(|old| old.len() == new.len()).ok_or(Error::WritesLost)?;
             if offset.saturating_add(new.len() as u64) > FILE_BYTES_MAX {
                 return Err(Refusal::FileTooLarge.into());
             }
@@ -71,94 +65,35 @@ impl Writer {
                 false => host.blocking(Lane::Compute, compare).await,
             };
             // Two holders that add one to the same count store the same bytes, and the later has lost its lock.
+            check_mappers()?;
             if stores.0.is_empty() {
-                file.check_no_lost_lock(self.files.opened(handle)?.locker.get())?;
-                self.session.check_author()?;
                 self.owe_stamp(&file);
                 return Ok(());
             }
-            self.writable_unheard(handle)?;
-            // The marks and the earlier bytes each take as much memory as the bytes.
-            let room = self.wait_for_room(&file, (3 * stores.bytes()).max(EDIT_CHARGE_BYTES_MIN)).await?;
-            self.writable_unheard(handle)?;
+            // The marks take as much memory as the bytes.
+            let room = self.wait_for_room(&file, (2 * stores.bytes()).max(EDIT_CHARGE_BYTES_MIN)).await?;
+            let users = check_mappers()?.into_iter().filter_map(|opened| opened.user);
             host.charge(Work::Bytes(stores.bytes()));
-            self.buffer_data(
-                handle,
-                &file,
-                Edit::Stores(stores),
-                room,
-                Revocation::Nothing,
-                host.wall_clock(),
-            );
+            self.buffer_data(&file, None, users, Edit::Stores(stores), room, Revocation::Nothing);
             Ok(())
         };
-        buffered.await.inspect_err(|&error| self.session.lose_writes(&file, error))
+        buffered.await.inspect_err(|&error| self.session.lose_stores(&file, error))
     }
 
-    pub async fn write_through_mapping(&self, ino: Ino, offset: u64, data: Bytes) -> Result<()> {
-        // Earlier stores must not land on top of these bytes, and no page may stay that lacks them.
-        self.collect_stores(ino).await;
-        self.write_back_through(|| self.handle_for_mapping(ino), offset, data).await?;
-        self.session.drop_pages(ino).await;
-        Ok(())
-    }
-
-    /// It may be another program's, and so be gone after any wait. If a handle has failed, that may be the mapped one.
-    fn handle_for_mapping(&self, ino: Ino) -> Result<Handle> {
-        let handles = self.files.file(ino).map(|file| file.handles.borrow().clone()).unwrap_or_default();
-        let chosen = (handles.into_iter())
-            .filter_map(|handle| Some((self.files.opened(handle).ok().filter(|it| it.writable)?, handle)))
-            .min_by_key(|(opened, _)| opened.failure.get().is_none());
-        chosen.map(|(_, handle)| handle).ok_or(Error::BadHandle)
-    }
-
-    /// Brings the stores to a file's mappings into its buffer. The kernel hands them over as it drops their pages.
-    /// A truncation must not wait for this, since the kernel writes no page until that has been answered.
+    /// See [`Kernel::drain`](crate::Kernel::drain).
     pub async fn collect_stores(&self, ino: Ino) {
         if self.files.may_be_mapped_for_writing(ino) {
-            self.session.drop_pages_fully(ino).await;
+            self.session.kernel().drain(ino).await;
         }
     }
 
     /// [`Writer::collect_stores`] for every file.
     pub async fn collect_all_stores(&self) {
-        join_all(self.files_that_may_have_stores().map(|ino| self.collect_stores(ino))).await;
-    }
-
-    /// The files that have stores in their buffers.
-    pub fn files_with_stores(&self) -> Vec<Ino> {
-        let files = self.files_with_writes().into_iter().filter_map(|ino| self.files.file(ino));
-        files
-            .filter(|file| file.buffer.borrow().batches.iter().any(Batch::has_stores))
-            .map(|file| file.ino)
-            .collect()
+        join_all(self.files.all().iter().map(|file| self.collect_stores(file.ino))).await;
     }
 
     pub fn files_that_may_have_stores(&self) -> impl Iterator<Item = Ino> {
         self.files.all().into_iter().map(|file| file.ino).filter(|&ino| self.session.may_have_stores(ino))
-    }
-
-    /// Commits a file's writes while the kernel waits with its pages. It cannot drop those meanwhile, and another node's
-    /// commit may be waiting for that, while ours would wait for that node in the same way. So the commits of such a file
-    /// do not wait for other nodes' pages. Once a drop has begun here, this waits for those only a moment.
-    ///
-    /// The save can also depend on the drop by way of a new manager, who commits nothing until the pages of the old term have
-    /// gone. Giving up would let a program exit with its stores unsaved. So the pages count as kept, and are hidden instead.
-    pub async fn save_stores(&self, ino: Ino, drop_begins: impl Future<Output = Instant>) {
-        let (host, Some(file)) = (self.session.host(), self.files.file(ino)) else { return };
-        let last = file.buffer.borrow().last_number;
-        let is_durable = || file.buffer.borrow().batches.front().is_none_or(|first| first.number > last);
-        let is_in_the_way = async {
-            let limit = drop_begins.await + DROP_DELAY_MAX;
-            if host.timeout(limit - host.now(), file.changed.wait_until(is_durable)).await.is_err() {
-                file.slow_saves.update(|saves| saves + 1);
-                scopeguard::defer!(file.slow_saves.update(|saves| saves - 1));
-                file.changed.wait_until(is_durable).await;
-            }
-            host.sleep(OTHERS_DROPS_TIME).await;
-        };
-        // A failure is remembered for the file, and for its handles.
-        select(pin!(self.commit_writes(ino)), pin!(is_in_the_way)).await;
     }
 
     /// Decides what the next commit of a batch of stores writes. Earlier batches must first be committed, because they
@@ -166,15 +101,13 @@ impl Writer {
     pub(super) async fn prepare_round(&self, file: &File, number: u64) {
         let is_first = || file.buffer.borrow().batches.front().is_none_or(|first| first.number >= number);
         file.changed.wait_until(is_first).await;
-        let (mut pages, refusals, last, is_late) = {
+        let (pages, refusals, last) = {
             let mut buffer = file.buffer.borrow_mut();
             let Some(batch) = buffer.batch(number) else { return };
             (
                 Vec::from_iter(batch.stores().cloned().unwrap_or_default().0),
                 batch.refusals,
                 batch.round.take().unwrap_or_default(),
-                // One that has yet to be carried over to this lease is prepared again then.
-                batch.is_late && batch.lease.is_some() && batch.lease == self.session.lease(),
             )
         };
         self.session.host().charge(Work::Items(pages.len()));
@@ -186,17 +119,8 @@ impl Writer {
             let may_merge = refusals < REFUSALS_MAX && fetches < FETCHES_MAX;
             let expected = if refusals >= REFUSALS_BEFORE_AVOIDING { last.expected() } else { Vec::new() };
             // Merging makes the commit fail if the bytes are changed after they have been checked.
-            let few_runs = may_merge.then_some(if is_late { 0 } else { FEW_RUNS });
+            let few_runs = may_merge.then_some(FEW_RUNS);
             let stretches = self.choose_stretches(file.ino, &pages, few_runs, &expected, &mut busy).await;
-            if is_late && !self.check_late_stores(file, &pages).await {
-                let left = file.buffer.borrow_mut().batch(number).and_then(|it| it.stores().cloned());
-                pages = Vec::from_iter(left.unwrap_or_default().0);
-                if pages.is_empty() {
-                    file.buffer.borrow_mut().batches.retain(|batch| batch.number != number);
-                    return file.changed.notify();
-                }
-                continue;
-            }
             match self.merge(stretches).await {
                 Some(round) => break Round { busy_pages: busy, ..round },
                 None => fetches += 1,
@@ -313,12 +237,12 @@ impl Writer {
     }
 }
 
-pub(super) fn range_of((offset, page): &(u64, StoredPage)) -> Range<u64> {
+fn range_of((offset, page): &(u64, StoredPage)) -> Range<u64> {
     *offset..offset + page.bytes.len() as u64
 }
 
 /// Of adjacent pages.
-pub(super) fn span_of(pages: &[(u64, StoredPage)]) -> Range<u64> {
+fn span_of(pages: &[(u64, StoredPage)]) -> Range<u64> {
     pages.first().zip(pages.last()).map_or(0..0, |(first, last)| first.0..range_of(last).end)
 }
 

@@ -11,14 +11,15 @@ use larkfs_meta::Revocation;
 
 use super::Writer;
 use crate::Result;
-use crate::files::File;
 use crate::files::buffer::Edit;
+use crate::files::{File, User};
 
 impl Writer {
     /// Commits `edits` all together, behind the file's earlier writes.
     pub(super) async fn commit_or_take_back(
         &self,
         file: &Rc<File>,
+        user: Option<User>,
         edits: impl IntoIterator<Item = Edit>,
         mut room: Option<Permit>,
         revoke: Revocation,
@@ -29,12 +30,11 @@ impl Writer {
         {
             let mut buffer = file.buffer.borrow_mut();
             for edit in edits {
-                buffer.push(None, edit, room.take(), revoke, host.now(), host.wall_clock());
+                buffer.push(edit, room.take(), revoke, host.now(), host.wall_clock());
             }
             let Some(batch) = buffer.open_batch() else { return Ok(()) };
             batch.outcome = Some(Rc::downgrade(&outcome));
-            batch.lease = self.session.lease();
-            batch.authors.extend(self.session.author().map(|author| (author, Default::default())));
+            batch.users.extend(user);
             let number = batch.number;
             buffer.flushes.push_back(number);
         }

@@ -1,0 +1,67 @@
+//! Fencing a file: dropping its unsaved writes, and failing the handles that may have made them.
+//!
+//! This is the only way in which accepted writes are lost. Handles that are opened afterwards work as usual.
+
+use std::collections::BTreeSet;
+
+use larkfs_meta::Token;
+
+use super::Session;
+use crate::files::{File, User};
+use crate::{Access, Error};
+
+impl Session {
+    /// A commit that has been sent is left to its answer.
+    pub fn fence(&self, file: &File, error: Error) {
+        let dropped: Vec<_> = {
+            let batches = &mut file.buffer.borrow_mut().batches;
+            batches.split_off(batches.iter().take_while(|batch| batch.sent).count()).into()
+        };
+        dropped.iter().for_each(|batch| batch.tell_caller(Err(error)));
+        let accepted = || dropped.iter().filter(|batch| !batch.is_tentative());
+        if let Some(last) = accepted().next_back() {
+            file.buffer.borrow_mut().lost = Some((last.number, error));
+            self.record_loss(file, error, &accepted().flat_map(|batch| &batch.users).copied().collect());
+        }
+        file.changed.notify();
+        for &handle in file.handles.borrow().iter() {
+            let Ok(opened) = self.0.files.opened(handle) else { continue };
+            let locker = opened.locker.get().filter(|_| error == Error::LockLost);
+            // A program that only waits for the lock has relied on nothing. Many a script would go on without it if that failed.
+            let only_waits = locker.is_some_and(|it| file.locks.borrow().has_nothing_of(it, handle))
+                && !(opened.access == Access::ReadWrite && file.has_had_pages.get())
+                && !dropped
+                    .iter()
+                    .chain(&file.buffer.borrow().batches)
+                    .any(|it| it.handles.contains(&handle));
+            if (opened.access.can_write() || locker.is_some()) && !only_waits {
+                opened.fail(error);
+            }
+        }
+        // The kernel has seen the size and the bytes that they would have made.
+        self.let_go(vec![Token::Inode(file.ino), Token::Pages(file.ino)]);
+        self.0.kernel.fence(file.ino);
+    }
+
+    /// Fences a file for stores that the kernel has handed over, and that will never reach the buffer.
+    pub fn lose_stores(&self, file: &File, error: Error) {
+        file.emptyings_at_write.set(None);
+        file.lease_at_write.set(None);
+        self.record_loss(file, error, &self.0.files.mappers(file).iter().filter_map(|it| it.user).collect());
+        self.fence(file, error);
+    }
+
+    fn record_loss(&self, file: &File, error: Error, users: &BTreeSet<User>) {
+        tracing::warn!(ino = %file.ino, "writes to a file have failed: {error}");
+        self.host().meters().add("client_writes_failed", 1);
+        self.0.files.lost.add(file.ino, error, file.emptyings_at_write.get());
+        self.mark_loss(file);
+        self.0.files.handles_of(file).iter().for_each(|opened| opened.untold.set(Some(error)));
+        // An unlock may be the only call of theirs that can still fail. The file's own locks go by its record of losses.
+        for other in self.0.files.all().iter().filter(|other| other.ino != file.ino) {
+            for holding in other.locks.borrow_mut().all_mut() {
+                holding.has_dropped_writes |= holding.user.is_among(users);
+            }
+        }
+    }
+}
