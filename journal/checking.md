@@ -1162,3 +1162,7 @@ Verdict: sound. Each needs the option or its code. The drills and the differenti
   But the step that discards doubtful capabilities has moved to `caller_with`, which the test does not call. That step is right as it stands. If it were removed, S9 would be back and this test would still pass.
   To be as strict as before, a test must also show that `caller_with` gives no capabilities for credentials that are not certain.
   `capabilities_that_are_in_doubt_count_only_as_permitted_ones` has been added for that.
+
+## Changes to tests since ea180212
+- L51: `writes/async_appends_in_a_pause.py` was `fixed`, and failed in 48 runs of 48 ([why](bugs/L51-ring-calls-at-the-position.md)). It is now listed as an open bug of the old mount, and must pass whole on the new one.
+  Its mark is `race` because the bug depends on the kernel. The new shape `unadvanced` stays `fixed`. It allows one more value, 4, for one of the case's twenty observations.

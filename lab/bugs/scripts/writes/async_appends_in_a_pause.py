@@ -1,6 +1,7 @@
 """Appends through AIO and io_uring are made while their node is paused, to files that are open for reading too.
 
-Exits 1 if one fails, or if a file's bytes, size or position are wrong afterwards.
+Exits 1 if one fails, or if a file's bytes, size or position are wrong afterwards. With `unadvanced`, the append at the
+descriptor's position may also leave that at the start of its bytes, which is bug L51.
 """
 import os, signal, sys, threading, time
 from pathlib import Path
@@ -41,7 +42,8 @@ def case(cluster):
         os.fsync(file)
         seen += [os.fstat(file).st_size, Path(cluster.mounts[1], str(number)).read_bytes()]
         say(number, seen)
-        return seen != [position, 5, 13, 13, b"one two three"]
+        is_excused = append is at_position and seen[0] == 4 and sys.argv[1:] == ["unadvanced"]
+        return seen != [4 if is_excused else position, 5, 13, 13, b"one two three"]
 
     paths = [Path(cluster.mounts[0], str(number)) for number in range(len(WAYS))]
     files = [(path.write_bytes(b"one "), os.open(path, os.O_RDWR))[1] for path in paths]
