@@ -1,22 +1,23 @@
-//! Holds the wire and disk formats to their version numbers.
+//! Holds each released level to its layouts, and gives the program the fingerprints of an unreleased one.
 //!
 //! Fields are encoded by position, so swapping two of them passes every other test, and then misreads old disks. The
-//! tests of this crate compare three things with what `recorded/` holds for the present versions:
+//! tests of this crate compare three things with what `recorded/` holds for each release:
 //!
 //! - the definition of every encoded type, which is read from the source so that a new type cannot be forgotten;
 //! - the bytes that the codec gives for each kind of value, which with the definitions fixes every encoding;
 //! - the disks of a small cluster, which must still start and give back their files. That covers the layouts that are
 //!   written by hand: keys, log frames, the store's cells, parity and checksums.
 //!
-//! After a deliberate change, raise the version in `protocol/base/src/codec.rs` and run the tests with
-//! `LARKFS_RECORD_FORMATS=1`. After a mere renaming, delete the recorded file instead of raising the version.
+//! `protocol/base/src/codec.rs` says how to change a type. Nothing in `recorded/` is ever changed.
 
-mod definitions;
+mod definition;
+mod print;
+mod source;
 
 use std::path::{Path, PathBuf};
 use std::{env, fs};
 
-pub use definitions::{Definition, disk_definitions, wire_definitions};
+pub use source::Source;
 
 /// The contents of a file in `recorded/`. If asked to, this first makes a missing one. It never replaces one.
 pub fn recorded(name: &str, make: impl FnOnce() -> Vec<u8>) -> Vec<u8> {
@@ -29,6 +30,6 @@ pub fn recorded(name: &str, make: impl FnOnce() -> Vec<u8>) -> Vec<u8> {
     fs::read(&path).unwrap_or_else(|error| panic!("{name}: {error}. Record it with LARKFS_RECORD_FORMATS=1."))
 }
 
-fn workspace() -> PathBuf {
+pub fn workspace() -> PathBuf {
     Path::new(env!("CARGO_MANIFEST_DIR")).join("../..")
 }

@@ -3,10 +3,10 @@
 use std::collections::BTreeMap;
 use std::time::Duration;
 
-use larkfs_base::codec::{self, DISK_VERSION, WIRE_VERSION};
-use larkfs_base::{Bytes, Ino, KIB, MIB};
+use larkfs_base::codec;
+use larkfs_base::{Bytes, DiskFormat, Ino, KIB, Level, MIB};
 use larkfs_client::{Access, Client, Kind, Lookup, NewInode, NoKernel, Place, XattrMode};
-use larkfs_formats::{Definition, disk_definitions, recorded, wire_definitions};
+use larkfs_formats::{Source, recorded, workspace};
 use larkfs_node::{Config, Entry, JoinError, Node, Settings, StartError, Verdict};
 use larkfs_world::{Computer, World};
 use serde::Serialize;
@@ -15,28 +15,20 @@ const NODES: usize = 5;
 /// One file lives in its inode, one is stored as three copies, and one has parity.
 const FILE_SIZES: [usize; 3] = [100, 20 * KIB, 700 * KIB];
 
-fn compare(name: &str, definitions: Vec<Definition>) {
-    let present: Vec<String> = definitions.into_iter().map(|definition| definition.text).collect();
-    let record = String::from_utf8(recorded(name, || (present.join("\n\n") + "\n").into())).unwrap();
-    let record: Vec<String> = record.trim_end().split("\n\n").map(String::from).collect();
-    let only_in = |these: &[String], those: &[String]| {
-        these.iter().filter(|text| !those.contains(text)).cloned().collect::<Vec<_>>().join("\n")
-    };
-    let (was, is) = (only_in(&record, &present), only_in(&present, &record));
-    assert!(
-        present == record,
-        "the format has changed, but not its version.\n\n{name} has:\n{was}\n\nThe source has:\n{is}"
-    );
-}
-
 #[test]
-fn no_message_has_changed_under_this_wire_version() {
-    compare(&format!("wire-{WIRE_VERSION}.txt"), wire_definitions());
-}
-
-#[test]
-fn no_record_has_changed_under_this_disk_version() {
-    compare(&format!("disk-{DISK_VERSION}.txt"), disk_definitions());
+fn no_layout_of_a_released_level_has_changed() {
+    let source = Source::read(&workspace());
+    for (level, record) in source.released() {
+        let changed = source.changed(level, &record);
+        assert!(
+            changed.is_empty(),
+            "level {level} stores or sends these, and the source no longer has them. \
+             protocol/base/src/codec.rs says how to change a type.\n\n{}",
+            changed.join("\n\n")
+        );
+    }
+    assert!(source.released().any(|(level, _)| level == Level::UNMARKED.0));
+    assert_eq!(source.newest_level(), Level::NEWEST.0);
 }
 
 #[test]
@@ -79,7 +71,7 @@ type Disks = Vec<BTreeMap<String, Bytes>>;
 
 #[test]
 fn the_disks_of_this_disk_version_still_give_back_their_files() {
-    let compressed = recorded(&format!("cluster-{DISK_VERSION}.deflate"), || {
+    let compressed = recorded("cluster-4.deflate", || {
         miniz_oxide::deflate::compress_to_vec(&codec::encode(&fill_a_cluster()), 9)
     });
     let world = World::new(1);
@@ -116,7 +108,7 @@ fn the_disks_of_the_former_version_are_refused_and_left_untouched() {
             let (rpc, config) = (computer.rpc(), Config::new(Settings::new(entry, "ws", 1 << 30), 4 * MIB));
             let started =
                 computer.run(async move { Node::start(&rpc, config, std::rc::Rc::new(NoKernel)).await });
-            assert!(matches!(started, Err(StartError::Join(JoinError::OtherFormat(3)))));
+            assert!(matches!(started, Err(StartError::Join(JoinError::OtherFormat(DiskFormat(3))))));
             world.run_for(Duration::from_secs(30));
             assert!(files_of(computer) == *files, "the disk was changed");
         }

@@ -133,7 +133,12 @@ pub fn check_seeds(seeds: &[SocketAddr], keys: &Keys) -> Result<()> {
         return Ok(());
     }
     for (seed, answer) in answers {
-        if let Err(refusal @ (HandshakeError::WrongKey | HandshakeError::WrongVersion(_))) = answer {
+        if let Err(
+            refusal @ (HandshakeError::WrongKey
+            | HandshakeError::WrongVersion(_)
+            | HandshakeError::OtherBuild),
+        ) = answer
+        {
             bail!("cannot join the node at {seed}: {refusal}");
         }
     }

@@ -193,6 +193,7 @@ fn a_wrong_key_is_named_on_both_sides() {
     // The node has logged it by the time that it answers anything later.
     let node = cluster.nodes()[0];
     let key = fs::read_to_string(cluster.key_file()).unwrap();
+    include!(concat!(env!("OUT_DIR"), "/build.rs")).declare();
     larkfs_net::greet(node.address(), &key.parse().unwrap(), std::time::Duration::from_secs(60)).unwrap();
     let log = fs::read_to_string(node.log_file()).unwrap();
     assert!(log.contains("different cluster key") && !log.contains(key.trim()), "{log}");

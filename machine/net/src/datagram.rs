@@ -1,7 +1,7 @@
 //! Sealed datagrams that cannot be replayed, with no clock and nothing on disk.
 //!
 //! ```text
-//! datagram   salt:[u8; 16]  counter:u64  sealed(version, sender, kind, payload)  tag
+//! datagram   salt:[u8; 16]  counter:u64  sealed(dialect, sender, kind, payload)  tag
 //! ```
 //! Each run of a process draws a salt, and seals with a key made from it and the cluster key. A
 //! receiver takes a datagram only if it carries the random *ticket* that the receiver gave to that
@@ -24,11 +24,12 @@ use ring::aead::{AES_256_GCM, Aad, LessSafeKey};
 use ring::hkdf;
 use serde::{Deserialize, Serialize};
 
+use crate::dialect::Dialect;
 use crate::keys::{self, Key};
 use crate::record::nonce;
 use crate::threads::Source;
 use crate::urgency::hasten_this_thread_most;
-use crate::{Boot, Event, Local, PROTOCOL_VERSION, lock, socket};
+use crate::{Boot, Event, Local, lock, socket};
 
 const DATAGRAM_BYTES_MAX: usize = 1500;
 /// In each direction. Beyond it, one is forgotten, which costs that peer a round trip.
@@ -47,7 +48,7 @@ type Ticket = [u8; 8];
 
 #[derive(Serialize, Deserialize)]
 struct Header {
-    version: u16,
+    dialect: Dialect,
     from: SocketAddr,
     kind: Kind,
 }
@@ -221,7 +222,7 @@ impl Sessions {
 
     fn seal(&mut self, kind: Kind, payload: &[u8]) -> Vec<u8> {
         self.counter += 1;
-        let mut sealed = codec::encode(&Header { version: PROTOCOL_VERSION, from: self.address, kind });
+        let mut sealed = codec::encode(&Header { dialect: Dialect::ours(), from: self.address, kind });
         sealed.extend_from_slice(payload);
         self.key
             .seal_in_place_append_tag(nonce(self.counter), Aad::empty(), &mut sealed)
@@ -248,11 +249,8 @@ impl Sessions {
         let (counter, sealed) = rest.split_first_chunk()?;
         let counter = u64::from_le_bytes(*counter);
         let plain = self.unseal(salt, counter, sealed)?;
-        let (Header { version: PROTOCOL_VERSION, from, kind }, payload) =
-            codec::decode_prefix(&plain).ok()?
-        else {
-            return None;
-        };
+        let (Header { dialect, from, kind }, payload) = codec::decode_prefix(&plain).ok()?;
+        Dialect::ours().check(dialect).ok()?;
         let sender = self.senders.get_mut(salt)?;
         match kind {
             Kind::Message { ticket, boot } if ticket == sender.ticket => {

@@ -1,8 +1,8 @@
 //! Proving the cluster key: Noise NNpsk0, in two messages of fixed size.
 //!
 //! ```text
-//! opening   "larkfs" version:u16  noise
-//! answer    "larkfs" version:u16  verdict:u8  noise(boot)
+//! opening   "larkfs" levels:[u8; 2]  noise
+//! answer    "larkfs" levels:[u8; 2]  verdict:u8  noise(boot, fingerprint)
 //! ```
 //! A stranger's opening is compared and decrypted, never parsed, and fails before any elliptic-curve
 //! work. A recorded opening can be replayed and is answered, so the dialler counts as a member only
@@ -12,49 +12,67 @@ use std::io::{self, Read, Write};
 use std::net::{SocketAddr, TcpStream};
 use std::time::{Duration, Instant};
 
+use larkfs_base::Level;
 use snow::{Builder, HandshakeState};
 
 use crate::Boot;
+use crate::dialect::{Dialect, Levels, Mismatch};
 use crate::key_exchange::Primitives;
 use crate::keys::{Key, Keys};
 use crate::record::Cipher;
 
-pub const PROTOCOL_VERSION: u16 = larkfs_base::codec::WIRE_VERSION;
-
 const PATTERN: &str = "Noise_NNpsk0_25519_AESGCM_SHA256";
 const MAGIC: &[u8; 6] = b"larkfs";
-const PREAMBLE_BYTES: usize = MAGIC.len() + size_of::<u16>();
+const PREAMBLE_BYTES: usize = MAGIC.len() + size_of::<Levels>();
 /// An ephemeral public key and a tag.
 const NOISE_BYTES: usize = 32 + 16;
 pub(crate) const OPENING_BYTES: usize = PREAMBLE_BYTES + NOISE_BYTES;
-pub(crate) const ANSWER_BYTES: usize = PREAMBLE_BYTES + 1 + NOISE_BYTES + size_of::<Boot>();
+const INTRODUCTION_BYTES: usize = size_of::<Boot>() + size_of::<u32>();
+pub(crate) const ANSWER_BYTES: usize = PREAMBLE_BYTES + 1 + NOISE_BYTES + INTRODUCTION_BYTES;
 const WELCOME: u8 = 1;
 
 #[derive(Debug, thiserror::Error)]
 pub enum HandshakeError {
     #[error("it holds a different cluster key; copy the cluster's key file to both machines")]
     WrongKey,
-    #[error("it speaks protocol version {0} and this node version {PROTOCOL_VERSION}; upgrade the older one")]
-    WrongVersion(u16),
+    #[error("it speaks protocol version {0} and this node version {ours}; upgrade the older one", ours = Level::NEWEST)]
+    WrongVersion(u8),
+    #[error("it is another build than this node, and one of them is not a release; run the same on both")]
+    OtherBuild,
     #[error("it is not a larkfs node")]
     NotLarkfs,
     #[error(transparent)]
     Io(#[from] io::Error),
 }
 
+impl From<Mismatch> for HandshakeError {
+    fn from(mismatch: Mismatch) -> HandshakeError {
+        match mismatch {
+            Mismatch::Level(theirs) => HandshakeError::WrongVersion(theirs.0),
+            Mismatch::Build => HandshakeError::OtherBuild,
+        }
+    }
+}
+
 fn preamble() -> [u8; PREAMBLE_BYTES] {
     let mut preamble = [0; PREAMBLE_BYTES];
     preamble[..MAGIC.len()].copy_from_slice(MAGIC);
-    preamble[MAGIC.len()..].copy_from_slice(&PROTOCOL_VERSION.to_le_bytes());
+    preamble[MAGIC.len()..].copy_from_slice(&Levels::OURS.0);
     preamble
 }
 
-fn after_preamble(message: &[u8]) -> Result<&[u8], HandshakeError> {
+fn after_preamble(message: &[u8]) -> Result<(Levels, &[u8]), HandshakeError> {
     let rest = message.strip_prefix(MAGIC).and_then(<[u8]>::split_first_chunk);
-    let (version, rest) = rest.ok_or(HandshakeError::NotLarkfs)?;
-    match u16::from_le_bytes(*version) {
-        PROTOCOL_VERSION => Ok(rest),
-        other => Err(HandshakeError::WrongVersion(other)),
+    let (&levels, rest) = rest.ok_or(HandshakeError::NotLarkfs)?;
+    Levels::OURS.check(Levels(levels))?;
+    Ok((Levels(levels), rest))
+}
+
+/// Why an answer has ended after `received`. Older versions have shorter ones.
+pub(crate) fn cut_short(received: &[u8], error: io::Error) -> HandshakeError {
+    match after_preamble(received) {
+        Err(refusal @ HandshakeError::WrongVersion(_)) => refusal,
+        _ => error.into(),
     }
 }
 
@@ -81,10 +99,14 @@ impl Opened {
     }
 
     pub(crate) fn finish(&mut self, answer: &[u8; ANSWER_BYTES]) -> Result<(Cipher, Boot), HandshakeError> {
-        let [WELCOME, sealed @ ..] = after_preamble(answer)? else { return Err(HandshakeError::WrongKey) };
-        let mut boot = Boot([0; 8]);
-        self.0.read_message(sealed, &mut boot.0).map_err(|_| HandshakeError::WrongKey)?;
-        Ok((Cipher::new(&self.0.dangerously_get_raw_split().0), boot))
+        let (levels, [WELCOME, sealed @ ..]) = after_preamble(answer)? else {
+            return Err(HandshakeError::WrongKey);
+        };
+        let mut introduction = [0; INTRODUCTION_BYTES];
+        self.0.read_message(sealed, &mut introduction).map_err(|_| HandshakeError::WrongKey)?;
+        let [boot @ .., a, b, c, d] = introduction;
+        Dialect::ours().check(Dialect { levels, fingerprint: u32::from_le_bytes([a, b, c, d]) })?;
+        Ok((Cipher::new(&self.0.dangerously_get_raw_split().0), Boot(boot)))
     }
 }
 
@@ -96,11 +118,12 @@ pub(crate) fn answer(
 ) -> ([u8; ANSWER_BYTES], Result<(Cipher, Key), HandshakeError>) {
     let mut answer = [0; ANSWER_BYTES];
     answer[..PREAMBLE_BYTES].copy_from_slice(&preamble());
-    let outcome = after_preamble(opening).and_then(|sealed| {
+    let introduction = [&boot.0[..], &Dialect::ours().fingerprint.to_le_bytes()].concat();
+    let outcome = after_preamble(opening).and_then(|(_, sealed)| {
         let mut attempts = keys.accepted().iter().filter_map(|key| {
             let mut noise = noise(key, false);
             noise.read_message(sealed, &mut []).ok()?;
-            noise.write_message(&boot.0, &mut answer[PREAMBLE_BYTES + 1..]).ok()?;
+            noise.write_message(&introduction, &mut answer[PREAMBLE_BYTES + 1..]).ok()?;
             answer[PREAMBLE_BYTES] = WELCOME;
             Some((Cipher::new(&noise.dangerously_get_raw_split().0), *key))
         });
@@ -117,10 +140,10 @@ pub fn greet(peer: SocketAddr, keys: &Keys, limit: Duration) -> Result<(), Hands
     stream.write_all(&opening)?;
     let mut answer = [0; ANSWER_BYTES];
     // The limit is for the whole answer, or a stranger could hold the caller by sending it byte by byte.
-    for byte in &mut answer {
+    for at in 0..ANSWER_BYTES {
         let left = deadline.saturating_duration_since(Instant::now());
         stream.set_read_timeout(Some(left.max(Duration::from_micros(1))))?;
-        stream.read_exact(std::slice::from_mut(byte))?;
+        stream.read_exact(&mut answer[at..=at]).map_err(|error| cut_short(&answer[..at], error))?;
     }
     opened.finish(&answer).map(drop)
 }

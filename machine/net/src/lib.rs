@@ -7,6 +7,7 @@
 //! | File | Mechanism |
 //! |---|---|
 //! | `keys`, `key_exchange`, `handshake`, `record` | proving the cluster key, and sealing what follows |
+//! | `dialect` | which builds can talk to each other |
 //! | `gate` | accepting connections from strangers at a bounded cost |
 //! | `outbound`, `sender`, `shares`, `pacer` | dialling, and choosing whose bytes leave next |
 //! | `inbound`, `receiver` | putting messages together again |
@@ -17,6 +18,7 @@
 
 mod complaints;
 mod datagram;
+mod dialect;
 mod gate;
 mod handshake;
 mod inbound;
@@ -42,7 +44,7 @@ use larkfs_base::Bytes;
 use larkfs_host::{Class, Message, PacketSize, Parcel};
 use serde::{Deserialize, Serialize};
 
-pub use crate::handshake::{HandshakeError, PROTOCOL_VERSION, greet};
+pub use crate::handshake::{HandshakeError, greet};
 pub use crate::keys::{KeyError, Keys};
 pub use crate::sender::allow_long_flushes;
 pub use crate::socket::reserve_descriptors;

@@ -11,7 +11,7 @@ use larkfs_host::{Class, PacketSize, Parcel};
 use mio::net::TcpStream;
 use mio::{Interest, Registry, Token};
 
-use crate::handshake::{ANSWER_BYTES, HandshakeError, Opened};
+use crate::handshake::{ANSWER_BYTES, HandshakeError, Opened, cut_short};
 use crate::keys::Key;
 use crate::record::{Cipher, Frame, Hello, RECORD_BYTES};
 use crate::{Boot, Channel, Local, gate, shares, socket};
@@ -152,7 +152,8 @@ impl Outbound {
             self.stage = Stage::Greeting { opened, answer: Vec::new() };
         }
         if let Stage::Greeting { opened, answer } = &mut self.stage {
-            gate::receive_exactly(&self.stream, answer, ANSWER_BYTES)?;
+            gate::receive_exactly(&self.stream, answer, ANSWER_BYTES)
+                .map_err(|error| cut_short(answer, error))?;
             let (mut cipher, boot) = opened.finish(answer[..].try_into().expect("it was read to size"))?;
             let hello = Hello { address: local.address, boot: local.boot, channel: self.channel };
             cipher.seal(&mut self.unsent, |out| Frame::Hello(hello).write(out));

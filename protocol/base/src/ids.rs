@@ -52,6 +52,9 @@ id!(
 impl Ino {
     pub const ROOT: Ino = Ino(1);
     const SERIAL_BITS: u32 = 48;
+    /// Runs of bits: where each begins in an `Ino`, where in its number, and how long it is.
+    const NUMBER_FIELDS: [(u32, u32, u32); 5] =
+        [(0, 0, 38), (48, 38, 14), (47, 52, 1), (38, 53, 9), (62, 62, 2)];
 
     pub fn new(shard: ShardId, serial: u64) -> Ino {
         debug_assert!(serial < 1 << Self::SERIAL_BITS);
@@ -60,6 +63,25 @@ impl Ino {
 
     pub fn shard(self) -> ShardId {
         ShardId((self.0 >> Self::SERIAL_BITS) as u16)
+    }
+
+    pub fn serial(self) -> u64 {
+        self.0 & ((1 << Self::SERIAL_BITS) - 1)
+    }
+
+    /// What programs see as `st_ino`. JavaScript holds it in a float, which is exact only below 2^53.
+    ///
+    /// It has the same bits in another order, so it is unique whatever happens. It is below 2^52 with up to 16,384 shards
+    /// (4,096 nodes) and 2^38 serials in each. The numbers from 2^52 to 2^53 are left for snapshots.
+    pub fn number(self) -> u64 {
+        Self::NUMBER_FIELDS.iter().map(|&(from, to, bits)| (self.0 >> from & ((1 << bits) - 1)) << to).sum()
+    }
+
+    pub fn from_number(number: u64) -> Ino {
+        Ino(Self::NUMBER_FIELDS
+            .iter()
+            .map(|&(to, from, bits)| (number >> from & ((1 << bits) - 1)) << to)
+            .sum())
     }
 }
 
@@ -87,5 +109,20 @@ pub struct ReplicaId {
 impl fmt::Display for ReplicaId {
     fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
         write!(f, "{}{}", self.node, self.incarnation)
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn inode_numbers_are_unique_and_fit_a_float_at_twice_the_targets_size() {
+        for ino in (0..u64::BITS).map(|bit| Ino(1 << bit)).chain([Ino(u64::MAX)]) {
+            assert_eq!(ino.number().count_ones(), ino.0.count_ones());
+            assert_eq!(Ino::from_number(ino.number()), ino);
+        }
+        assert_eq!(Ino::ROOT.number(), 1);
+        assert_eq!(Ino::new(ShardId(16_383), (1 << 38) - 1).number(), (1 << 52) - 1);
     }
 }

@@ -3,12 +3,14 @@
 pub mod codec;
 mod ids;
 pub mod lease_times;
+mod level;
 mod rope;
 mod segment;
 mod time;
 
 pub use bytes::Bytes;
 pub use ids::{ClusterId, GroupId, Incarnation, Ino, LeaseId, NodeId, ReplicaId, ShardId};
+pub use level::{Build, DiskFormat, Level};
 pub use rope::Rope;
 pub use segment::{Layout, PARITY_FRAGMENTS, SEGMENT_BYTES_MAX, Segment, SegmentId, Span};
 pub use time::{Instant, Timestamp};

@@ -3,6 +3,8 @@
 use std::net::SocketAddr;
 use std::time::Duration;
 
+use larkfs_base::DiskFormat;
+
 use crate::Lodging;
 
 #[derive(Debug, Clone, PartialEq, Eq)]
@@ -77,7 +79,9 @@ pub enum JoinError {
     )]
     OnlyCopyDamaged(String),
     #[error("the data directory has format {0}, which needs the version of larkfs that wrote it")]
-    OtherFormat(u32),
+    OtherFormat(DiskFormat),
+    #[error("the cluster has gone on to formats that this program does not know: upgrade it")]
+    ProgramTooOld,
     #[error("the data directory cannot be read or written: {0}")]
     Disk(#[from] std::io::Error),
 }

@@ -183,7 +183,7 @@ impl Operator {
             bytes_per_second,
         };
         Vitals {
-            version: env!("CARGO_PKG_VERSION").into(),
+            version: larkfs_base::Build::this().version.into(),
             capacity_bytes: report.space.capacity_bytes,
             used_bytes: report.space.used_bytes,
             cache_bytes: meter("cache_used_bytes"),

@@ -8,7 +8,7 @@ use std::io;
 use std::net::SocketAddr;
 use std::sync::Arc;
 
-use larkfs_base::{ClusterId, ReplicaId, codec};
+use larkfs_base::{ClusterId, DiskFormat, ReplicaId, codec};
 use larkfs_host::disk::{Disk, read_with_retries};
 use larkfs_host::{Host, Lane};
 use serde::{Deserialize, Serialize};
@@ -44,13 +44,18 @@ pub enum Phase {
 }
 
 impl Identity {
-    /// `None` for an empty directory. Changes nothing.
+    /// `None` for an empty directory. It changes nothing, except to shut out the older release that wrote the directory.
     pub async fn read(host: &Host) -> Result<Option<Identity>, JoinError> {
         let disk = host.machine().disk();
-        host.blocking(Lane::Upkeep, move || Identity::read_from(&*disk)).await
+        let found = host.blocking(Lane::Upkeep, move || Identity::read_from(&*disk)).await?;
+        let Some((identity, format)) = found else { return Ok(None) };
+        if format != DiskFormat::of_this_build() {
+            identity.write(host).await?;
+        }
+        Ok(Some(identity))
     }
 
-    fn read_from(disk: &dyn Disk) -> Result<Option<Identity>, JoinError> {
+    fn read_from(disk: &dyn Disk) -> Result<Option<(Identity, DiskFormat)>, JoinError> {
         let names = disk.list()?;
         if !names.iter().any(|name| name == FILE) {
             // Fragments without their identity could be mistaken for another cluster's.
@@ -87,21 +92,23 @@ impl Identity {
     }
 
     fn record(&self) -> Vec<u8> {
-        let mut fields = [&codec::DISK_VERSION.to_le_bytes()[..], &codec::encode(self)].concat();
+        let mut fields = [&DiskFormat::of_this_build().0.to_le_bytes()[..], &codec::encode(self)].concat();
         let head_bytes = MAGIC.len() + size_of::<u32>();
         fields.resize((head_bytes + fields.len()).next_multiple_of(BLOCK_BYTES) - head_bytes, 0);
         [&MAGIC[..], &crc_fast::crc32_iscsi(&fields).to_le_bytes(), &fields].concat()
     }
 
-    fn decode(file: &[u8]) -> Result<Identity, JoinError> {
+    fn decode(file: &[u8]) -> Result<(Identity, DiskFormat), JoinError> {
         let (first, second) = file.split_at(file.len() / 2);
         let remnant = first_record(file).unwrap_or_default();
         let (format, fields) =
             [first, second, &remnant].into_iter().find_map(checked).ok_or(JoinError::IdentityLost)?;
-        if format != codec::DISK_VERSION {
+        if !format.is_readable() {
             return Err(JoinError::OtherFormat(format));
         }
-        codec::decode_prefix(fields).map(|(identity, _padding)| identity).map_err(|_| JoinError::IdentityLost)
+        codec::decode_prefix(fields)
+            .map(|(identity, _padding)| (identity, format))
+            .map_err(|_| JoinError::IdentityLost)
     }
 }
 
@@ -116,7 +123,9 @@ pub fn check_format(disk: &dyn Disk) -> Result<(), JoinError> {
 
 /// Where the other members were when the node last ran. It blocks, and changes nothing.
 pub fn remembered_peers(disk: &dyn Disk) -> Vec<SocketAddr> {
-    let Ok(Some(Identity { mut book, replica, .. })) = Identity::read_from(disk) else { return Vec::new() };
+    let Ok(Some((Identity { mut book, replica, .. }, _))) = Identity::read_from(disk) else {
+        return Vec::new();
+    };
     book.addresses.remove(&replica.node);
     book.addresses.into_values().collect()
 }
@@ -130,11 +139,11 @@ fn first_record(file: &[u8]) -> Option<Vec<u8>> {
     Some(record)
 }
 
-fn checked(record: &[u8]) -> Option<(u32, &[u8])> {
+fn checked(record: &[u8]) -> Option<(DiskFormat, &[u8])> {
     let (checksum, covered) = record.strip_prefix(&MAGIC)?.split_first_chunk()?;
     let (format, fields) = covered.split_first_chunk()?;
     (crc_fast::crc32_iscsi(covered) == u32::from_le_bytes(*checksum))
-        .then_some((u32::from_le_bytes(*format), fields))
+        .then_some((DiskFormat(u32::from_le_bytes(*format)), fields))
 }
 
 #[cfg(test)]
@@ -154,9 +163,9 @@ mod tests {
         for bit in 0..file.len() * 8 {
             let mut damaged = file.clone();
             damaged[bit / 8] ^= 1 << (bit % 8);
-            assert_eq!(Identity::decode(&damaged).unwrap(), identity);
+            assert_eq!(Identity::decode(&damaged).unwrap().0, identity);
             let expected = (bit / 8 >= unpadded_bytes).then_some(&identity);
-            assert_eq!(Identity::decode(&damaged[..bit / 8]).ok().as_ref(), expected);
+            assert_eq!(Identity::decode(&damaged[..bit / 8]).ok().map(|it| it.0).as_ref(), expected);
         }
     }
 }

@@ -7,7 +7,7 @@
 //! - a frame that lacks some of its sectors, with no later frame anywhere, was never synced;
 //! - a sector that fails its checksum, or a frame beyond a missing one, is damage.
 
-use larkfs_base::codec::{DISK_VERSION, Malformed};
+use larkfs_base::codec::Malformed;
 
 use super::{OpenError, checksum};
 
@@ -17,12 +17,14 @@ const LABEL_BYTES: usize = 4 + 8 + 4 + 4;
 const PAYLOAD_BYTES: usize = SECTOR_BYTES - LABEL_BYTES;
 
 const MAGIC: &[u8; 12] = b"larkfs raft\n";
+/// Of the framing. The records inside name their own level.
+const VERSION: u32 = 4;
 
 /// The first sector of each file.
 pub fn header() -> [u8; SECTOR_BYTES] {
     let mut sector = [0; SECTOR_BYTES];
     sector[4..16].copy_from_slice(MAGIC);
-    sector[16..20].copy_from_slice(&DISK_VERSION.to_le_bytes());
+    sector[16..20].copy_from_slice(&VERSION.to_le_bytes());
     seal(&mut sector);
     sector
 }
@@ -218,8 +220,6 @@ mod tests {
         newer[16] += 1;
         assert!(matches!(check_header(&newer), Err(OpenError::Damaged(_))));
         seal(&mut newer);
-        assert!(
-            matches!(check_header(&newer), Err(OpenError::OtherFormat(found)) if found == DISK_VERSION + 1)
-        );
+        assert!(matches!(check_header(&newer), Err(OpenError::OtherFormat(found)) if found == VERSION + 1));
     }
 }

@@ -1,0 +1,93 @@
+//! The version of all that nodes store and send. See journal/pinned-formats.md.
+
+use std::fmt;
+use std::sync::OnceLock;
+
+use serde::{Deserialize, Serialize};
+
+/// A set of layouts. A release that changes any layout has a new level.
+///
+/// 1 to 3: disks that only `larkfs-upgrade` reads. 4: commit ea180212, which called its messages version 5. 6: release 0.2.
+#[derive(Debug, Clone, Copy, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+pub struct Level(pub u8);
+
+impl Level {
+    /// Of a value that names no level. Values of every level since are read where they lie.
+    pub const UNMARKED: Level = Level(4);
+    /// The lowest that a cluster with this program in it can have.
+    pub const OLDEST_SPOKEN: Level = Level(6);
+    pub const NEWEST: Level = Level(6);
+}
+
+impl Default for Level {
+    fn default() -> Level {
+        Level::UNMARKED
+    }
+}
+
+impl fmt::Display for Level {
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        self.0.fmt(f)
+    }
+}
+
+/// What this program was built from. The last crate says so, because a constant here would rebuild all others at each commit.
+///
+/// Until [`Level::NEWEST`] is released, two builds may mean different things by it. Their fingerprints then differ.
+#[derive(Debug, Clone, Copy)]
+pub struct Build {
+    /// The release and the commit.
+    pub version: &'static str,
+    /// Of the definitions of all that is stored: 24 bits, or zero once the level is released.
+    pub disk_fingerprint: u32,
+    /// Likewise, of all that is sent.
+    pub wire_fingerprint: u32,
+}
+
+static BUILD: OnceLock<Build> = OnceLock::new();
+
+impl Build {
+    /// The first thing that the program does.
+    pub fn declare(self) {
+        BUILD.set(self).expect("a program is one build");
+    }
+
+    pub fn this() -> Build {
+        let in_a_test =
+            Build { version: env!("CARGO_PKG_VERSION"), disk_fingerprint: 0, wire_fingerprint: 0 };
+        BUILD.get().copied().unwrap_or(in_a_test)
+    }
+}
+
+/// The newest layouts that a data directory may hold: a level in the low byte, and above it a build's fingerprint.
+#[derive(Debug, Clone, Copy, PartialEq, Eq)]
+pub struct DiskFormat(pub u32);
+
+impl DiskFormat {
+    pub fn of_this_build() -> DiskFormat {
+        DiskFormat(Build::this().disk_fingerprint << u8::BITS | u32::from(Level::NEWEST.0))
+    }
+
+    /// Whether this build reads such a directory's records as they are.
+    pub fn is_readable(self) -> bool {
+        let is_released = self.fingerprint() == 0 && (Level::UNMARKED..Level::NEWEST).contains(&self.level());
+        is_released || self == DiskFormat::of_this_build()
+    }
+
+    fn level(self) -> Level {
+        Level(self.0 as u8)
+    }
+
+    fn fingerprint(self) -> u32 {
+        self.0 >> u8::BITS
+    }
+}
+
+impl fmt::Display for DiskFormat {
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        match self.fingerprint() {
+            0 => write!(f, "{}", self.level()),
+            fingerprint => write!(f, "{} (unreleased layout {fingerprint:06x})", self.level()),
+        }
+    }
+}
