@@ -41,3 +41,8 @@ impl Fh {
 /// An **errand** is a system call that the node makes on its own mount. The requests that it causes carry this number.
 #[derive(Debug, Clone, Copy, PartialEq, Eq, PartialOrd, Ord, Hash)]
 pub struct ErrandId(pub u64);
+
+impl ErrandId {
+    /// Of every errand whose requests need no context.
+    pub const OTHER: ErrandId = ErrandId(0);
+}

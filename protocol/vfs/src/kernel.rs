@@ -43,8 +43,20 @@ pub struct Protections {
     pub directory_bits: u16,
 }
 
-/// No method calls back into [`Vfs`](crate::Vfs) before it returns.
+/// What this kernel, and the node's privileges, allow.
+#[derive(Debug, Clone, Copy, PartialEq, Eq)]
+pub struct Abilities {
+    /// The node may open files by handle. Without that, it can only send notices.
+    pub runs_errands: bool,
+    /// A handle with direct I/O can be mapped, as from Linux 6.6.
+    pub maps_direct_files: bool,
+}
+
+/// No method calls back into [`Vfs`](crate::Vfs) before it returns. Those that are no notices open their vnode by handle,
+/// and so also have the effect of [`Kernel::expire_names`] on it.
 pub trait Kernel {
+    fn abilities(&self) -> Abilities;
+
     /// Shuts a gate, by `NOTIFY_INVAL_INODE` at offset -1. That ends the timeout of the attributes, and forgets the ACLs.
     /// The kernel will also not keep the attributes in the reply to a `GETATTR` or `LOOKUP` that it has already sent,
     /// though a `stat` still returns them. It waits for no request. False if the kernel lacks the vnode.
@@ -54,15 +66,33 @@ pub trait Kernel {
     /// removes each page in turn. So it waits for unanswered fills, and for the write-back of dirty pages.
     fn drop_pages(&self, vnode: Vnode, bytes: Range<u64>) -> Finished;
 
+    /// `NOTIFY_STORE` of a last byte that cannot be copied. It raises the size, if that is lower, and voids replies as
+    /// [`Kernel::expire`] does. It then waits for the lock of the last page, which it leaves as it is.
+    fn raise_size(&self, vnode: Vnode, size: u64) -> Finished;
+
+    /// Opens the file, for `POSIX_FADV_DONTNEED` from the page at `offset` on. That waits for no page, and removes only
+    /// those that nobody holds or maps. Returns whether that page is absent, or has yet to be filled.
+    fn evict(&self, vnode: Vnode, offset: u64) -> Finished<bool>;
+
+    /// `open_by_handle_at` with `O_PATH`, for each vnode. That ends the timeout of the name that the kernel has most
+    /// lately added for it. It sends no request, and takes no lock.
+    fn expire_names(&self, vnodes: Vec<Vnode>) -> Finished;
+
+    /// `statx` with `AT_STATX_DONT_SYNC`, which sends no request. `None` if the kernel lacks the vnode.
+    fn peek(&self, vnode: Vnode) -> Finished<Option<KernelCopy>>;
+
     /// `statx` with `AT_STATX_FORCE_SYNC`, which sends a `GETATTR` and takes no lock on the inode. If the kernel keeps the
-    /// reply, and that has a new size or mtime, the call goes on to drop the pages. Returns what the kernel has
-    /// afterwards, or `None` if it lacks the vnode.
+    /// reply, and that has a new size or mtime, the call goes on to drop the pages. With a new size it first removes those
+    /// past the end, and clears the rest of the last one. Ends with a [`Kernel::peek`].
     fn refresh(&self, errand: ErrandId, vnode: Vnode) -> Finished<Option<KernelCopy>>;
 
-    /// `openat` with `O_PATH | O_NOFOLLOW`. It passes the gate of `dir`. If the kernel has the name with no timeout, it
-    /// sends a `LOOKUP` under no lock. If it lacks the name, or that reply differs or says that it is absent, it sends one
-    /// under a shared lock on `dir`. After `ESTALE` it begins once more, and then ignores the name's timeout.
-    fn walk(&self, errand: ErrandId, dir: Vnode, name: &Name) -> Finished;
+    /// `openat` with `O_PATH`, following no symbolic link. For each name it passes the directory's gate. If the kernel has
+    /// the name with no timeout, it sends a `LOOKUP` under no lock. If it lacks the name, or that reply differs or says that
+    /// it is absent, it sends one under a shared lock on the directory. `EINTR` ends the walk, and leaves the name as it is.
+    fn walk(&self, errand: ErrandId, dir: Vnode, path: &[Name]) -> Finished;
+
+    /// Lends each thread real-time priority for a moment, so that it gets to let go of a page.
+    fn hurry(&self, threads: Vec<u32>) -> Finished;
 
     /// The groups and capabilities of the thread that made a request, from its `status` in `/proc`.
     fn caller(&self, origin: Origin) -> Caller;
@@ -74,4 +104,7 @@ pub trait Kernel {
     fn system_call(&self, origin: Origin) -> Finished<SystemCall>;
 
     fn protections(&self) -> Protections;
+
+    /// One number for all the subordinate uids of a user who runs containers, and otherwise the uid itself.
+    fn account(&self, uid: u32) -> u32;
 }

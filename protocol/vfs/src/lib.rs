@@ -26,8 +26,8 @@ mod vfs;
 
 pub use error::{Error, Result};
 pub use ids::{ErrandId, Fh, Vnode};
-pub use kernel::{Finished, Kernel, KernelCopy, Protections, SystemCall};
-pub use larkfs_fs::{Attr, Caller, DirEntry, Kind, Name, Seek, Usage, XattrMode};
+pub use kernel::{Abilities, Finished, Kernel, KernelCopy, Protections, SystemCall};
+pub use larkfs_fs::{Attr, Caller, Capability, DirEntry, Kind, MappedIds, Name, Seek, Usage, XattrMode};
 pub use types::Lookup;
 pub use types::{
     AccessMode, AttrChange, AttrReply, EntryReply, NewNode, OpenFlags, OpenHandle, OpenReply, Origin,

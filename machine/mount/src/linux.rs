@@ -1,0 +1,118 @@
+//! The system calls behind the [`Kernel`] trait.
+
+mod caches;
+mod callers;
+mod errands;
+
+use std::io;
+use std::ops::Range;
+use std::os::fd::{AsFd, OwnedFd};
+use std::sync::Arc;
+
+use futures::FutureExt;
+use larkfs_host::Host;
+use larkfs_runtime::Baton;
+use larkfs_vfs::{
+    Abilities, Caller, ErrandId, Finished, Kernel, KernelCopy, Name, Origin, Protections, SystemCall, Vnode,
+};
+use rustix::thread::{CapabilitySet, capabilities};
+
+pub use self::errands::Errands;
+
+pub struct Linux {
+    host: Host,
+    device: Arc<OwnedFd>,
+    errands: Errands,
+    abilities: Abilities,
+    subordinate_uids: Vec<Range<u32>>,
+}
+
+impl Linux {
+    /// `root` is the top directory of a detached copy of the mount. `maps_direct_files` says whether the connection has
+    /// `FUSE_DIRECT_IO_ALLOW_MMAP`.
+    pub fn new(
+        host: &Host,
+        baton: Baton<()>,
+        device: Arc<OwnedFd>,
+        root: OwnedFd,
+        maps_direct_files: bool,
+    ) -> io::Result<Linux> {
+        let errands = Errands::start(baton, device.as_fd(), root)?;
+        let runs_errands = capabilities(None)?.effective.contains(CapabilitySet::DAC_READ_SEARCH);
+        let abilities = Abilities { runs_errands, maps_direct_files };
+        Ok(Linux {
+            host: host.clone(),
+            device,
+            errands,
+            abilities,
+            subordinate_uids: callers::subordinate_uids(),
+        })
+    }
+
+    pub fn errands(&self) -> &Errands {
+        &self.errands
+    }
+}
+
+impl Kernel for Linux {
+    fn abilities(&self) -> Abilities {
+        self.abilities
+    }
+
+    fn expire(&self, vnode: Vnode) -> bool {
+        caches::expire(self.device.as_fd(), vnode)
+    }
+
+    fn drop_pages(&self, vnode: Vnode, bytes: Range<u64>) -> Finished {
+        self.errands.run(ErrandId::OTHER, move |device| caches::drop_pages(device, vnode, bytes))
+    }
+
+    fn raise_size(&self, vnode: Vnode, size: u64) -> Finished {
+        self.errands.run(ErrandId::OTHER, move |device| caches::raise_size(device, vnode, size))
+    }
+
+    fn evict(&self, vnode: Vnode, offset: u64) -> Finished<bool> {
+        self.errands.run(ErrandId::OTHER, move |_| caches::evict(vnode, offset).unwrap_or(false))
+    }
+
+    fn expire_names(&self, vnodes: Vec<Vnode>) -> Finished {
+        self.errands.run(ErrandId::OTHER, move |_| vnodes.into_iter().for_each(caches::expire_name))
+    }
+
+    fn peek(&self, vnode: Vnode) -> Finished<Option<KernelCopy>> {
+        self.errands.run(ErrandId::OTHER, move |_| caches::copy_of(vnode, false).ok())
+    }
+
+    fn refresh(&self, errand: ErrandId, vnode: Vnode) -> Finished<Option<KernelCopy>> {
+        self.errands.run(errand, move |_| caches::copy_of(vnode, true).ok())
+    }
+
+    fn walk(&self, errand: ErrandId, dir: Vnode, path: &[Name]) -> Finished {
+        let path = Vec::from_iter(path.iter().map(Name::as_bytes)).join(&b'/');
+        self.errands.run(errand, move |_| drop(caches::walk(dir, &path)))
+    }
+
+    fn hurry(&self, threads: Vec<u32>) -> Finished {
+        self.errands.run(ErrandId::OTHER, move |_| threads.into_iter().for_each(callers::hurry))
+    }
+
+    fn caller(&self, origin: Origin) -> Caller {
+        callers::identify(origin)
+    }
+
+    fn is_administrator(&self, origin: Origin) -> bool {
+        callers::is_capable(origin, CapabilitySet::SYS_ADMIN)
+    }
+
+    fn system_call(&self, origin: Origin) -> Finished<SystemCall> {
+        callers::system_call(self.host.clone(), origin.thread).boxed_local()
+    }
+
+    fn protections(&self) -> Protections {
+        callers::protections()
+    }
+
+    fn account(&self, uid: u32) -> u32 {
+        self.subordinate_uids.iter().find(|range| range.contains(&uid)).map_or(uid, |range| range.start)
+    }
+}

@@ -1,0 +1,94 @@
+//! Calls that change or show what the kernel has cached. [`Kernel`](larkfs_vfs::Kernel) says what each means.
+//!
+//! All but [`expire`] can wait for the node, and so are made by errands.
+
+use std::io::{self, IoSlice};
+use std::ops::Range;
+use std::os::fd::{AsRawFd, BorrowedFd, FromRawFd, OwnedFd};
+use std::ptr;
+
+use larkfs_vfs::{KernelCopy, Vnode};
+use rustix::fs::{Advice, AtFlags, Mode, OFlags, ResolveFlags, StatxFlags, fadvise, openat2, statx};
+use rustix::mm::{MapFlags, ProtFlags, mmap, munmap};
+use zerocopy::IntoBytes;
+
+const NOTIFY_INVAL_INODE: u32 = 2;
+const NOTIFY_STORE: u32 = 4;
+/// The type of a file handle that has a 64-bit node id and a generation.
+const FILEID_INO64_GEN: u32 = 0x81;
+
+pub fn expire(device: BorrowedFd, vnode: Vnode) -> bool {
+    invalidate(device, vnode, -1, 0)
+}
+
+pub fn drop_pages(device: BorrowedFd, vnode: Vnode, bytes: Range<u64>) {
+    if let Ok(start) = i64::try_from(bytes.start)
+        && !bytes.is_empty()
+    {
+        // No length means the rest of the file.
+        invalidate(device, vnode, start, i64::try_from(bytes.end).map_or(0, |end| end - start));
+    }
+}
+
+fn invalidate(device: BorrowedFd, vnode: Vnode, offset: i64, len: i64) -> bool {
+    let (header, body) = ([40, NOTIFY_INVAL_INODE, 0, 0], [vnode.0.cast_signed(), offset, len]);
+    rustix::io::writev(device, &[IoSlice::new(header.as_bytes()), IoSlice::new(body.as_bytes())]).is_ok()
+}
+
+#[expect(unsafe_code)]
+pub fn raise_size(device: BorrowedFd, vnode: Vnode, size: u64) {
+    let (header, place, len) = ([41, NOTIFY_STORE, 0, 0], [vnode.0, size - 1], [1u32, 0]);
+    let mut notice = [header.as_bytes(), place.as_bytes(), len.as_bytes()].concat();
+    let parts = [(notice.as_mut_ptr().cast(), notice.len()), (ptr::null_mut(), 1)]
+        .map(|(iov_base, iov_len)| libc::iovec { iov_base, iov_len });
+    // SAFETY: the kernel only reads the parts, and reports the bad address as `EFAULT`.
+    unsafe { libc::writev(device.as_raw_fd(), parts.as_ptr(), 2) };
+}
+
+#[expect(unsafe_code)]
+pub fn evict(vnode: Vnode, offset: u64) -> io::Result<bool> {
+    let file = open(vnode, OFlags::RDONLY | OFlags::NONBLOCK)?;
+    // SAFETY: this call has no pointer.
+    let page_bytes = unsafe { libc::sysconf(libc::_SC_PAGESIZE) } as usize;
+    let (start, mut is_resident) = (offset - offset % page_bytes as u64, 1);
+    fadvise(&file, start, None, Advice::DontNeed)?;
+    // SAFETY: the mapping is new, is never touched, and has one page, for which `mincore` writes one byte.
+    unsafe {
+        let page = mmap(ptr::null_mut(), page_bytes, ProtFlags::empty(), MapFlags::PRIVATE, &file, start)?;
+        libc::mincore(page, page_bytes, &mut is_resident);
+        munmap(page, page_bytes)?;
+    }
+    Ok(is_resident & 1 == 0)
+}
+
+pub fn expire_name(vnode: Vnode) {
+    let _the_kernel_may_lack_it = open(vnode, OFlags::PATH);
+}
+
+pub fn copy_of(vnode: Vnode, refreshes: bool) -> io::Result<KernelCopy> {
+    let file = open(vnode, OFlags::PATH)?;
+    let stat = |how| statx(&file, "", AtFlags::EMPTY_PATH | how, StatxFlags::BASIC_STATS);
+    if refreshes {
+        let _may_be_refused = stat(AtFlags::STATX_FORCE_SYNC);
+    }
+    let copy = stat(AtFlags::STATX_DONT_SYNC)?;
+    Ok(KernelCopy { size: copy.stx_size, mode: copy.stx_mode & 0o7777, uid: copy.stx_uid, gid: copy.stx_gid })
+}
+
+pub fn walk(dir: Vnode, path: &[u8]) -> io::Result<OwnedFd> {
+    let flags = OFlags::PATH | OFlags::NOFOLLOW;
+    Ok(openat2(open(dir, OFlags::PATH)?, path, flags, Mode::empty(), ResolveFlags::NO_SYMLINKS)?)
+}
+
+/// Needs no name and takes no lock. Fails if the kernel lacks the vnode.
+#[expect(unsafe_code)]
+pub fn open(vnode: Vnode, flags: OFlags) -> io::Result<OwnedFd> {
+    let mut handle = [12, FILEID_INO64_GEN, (vnode.0 >> 32) as u32, vnode.0 as u32, 0];
+    // SAFETY: the handle is as long as it says, and a descriptor that is returned is nobody else's.
+    unsafe {
+        match libc::syscall(libc::SYS_open_by_handle_at, libc::AT_FDCWD, handle.as_mut_ptr(), flags.bits()) {
+            -1 => Err(io::Error::last_os_error()),
+            descriptor => Ok(OwnedFd::from_raw_fd(descriptor as i32)),
+        }
+    }
+}

@@ -1,0 +1,182 @@
+//! What a request does not say about the thread that made it, and the machine's settings that bear on its rights.
+
+use std::ops::Range;
+use std::sync::{Mutex, PoisonError};
+use std::time::Duration;
+use std::{fs, thread};
+
+use larkfs_host::Host;
+use larkfs_vfs::{Caller, Capability, MappedIds, Origin, Protections, SystemCall};
+use rustix::thread::CapabilitySet;
+
+const CAPABILITIES: [(CapabilitySet, Capability); 5] = [
+    (CapabilitySet::CHOWN, Capability::Chown),
+    (CapabilitySet::DAC_OVERRIDE, Capability::DacOverride),
+    (CapabilitySet::FOWNER, Capability::Fowner),
+    (CapabilitySet::FSETID, Capability::Fsetid),
+    (CapabilitySet::SETFCAP, Capability::Setfcap),
+];
+/// Every signal that can be blocked. The C library lets no program block them all, and io_uring does so for its threads.
+const RING_WORKERS_SIGNAL_MASK: u64 = !(1 << (libc::SIGKILL - 1) | 1 << (libc::SIGSTOP - 1));
+const FALLING_ASLEEP_TIME: Duration = Duration::from_micros(50);
+const REAL_TIME_LOAN: Duration = Duration::from_micros(200);
+
+#[cfg(target_arch = "x86_64")]
+const RENAMES: &[libc::c_long] = &[libc::SYS_rename, libc::SYS_renameat, libc::SYS_renameat2];
+#[cfg(not(target_arch = "x86_64"))]
+const RENAMES: &[libc::c_long] = &[38 /* renameat */, libc::SYS_renameat2];
+#[cfg(target_arch = "x86_64")]
+const CHOWNS: &[libc::c_long] = &[libc::SYS_chown, libc::SYS_lchown, libc::SYS_fchown, libc::SYS_fchownat];
+#[cfg(not(target_arch = "x86_64"))]
+const CHOWNS: &[libc::c_long] = &[libc::SYS_fchown, libc::SYS_fchownat];
+
+/// What a thread's `status` shows of its identity.
+struct Credentials {
+    groups: Vec<u32>,
+    effective: CapabilitySet,
+    permitted: CapabilitySet,
+    /// `None` in the node's own user namespace, and for a thread with no capability.
+    namespace: Option<MappedIds>,
+    /// A thread of io_uring shows the identity that it was made with, and acts with that of each call's submitter.
+    is_ring_worker: bool,
+}
+
+impl Credentials {
+    /// `None` if the node cannot see the thread, as from inside a container. Also `None` if the kernel is acting under
+    /// another identity than the thread's own, as overlayfs does.
+    fn of(origin: Origin) -> Option<Credentials> {
+        let status = read(origin.thread, "status")?;
+        let field = |name| status.lines().find_map(|line| line.strip_prefix(name));
+        let mask = |name| u64::from_str_radix(field(name)?.trim(), 16).ok();
+        // The last of the four ids is the one that file systems go by.
+        let is_same_user = numbers(field("Uid:")?).last()? == origin.uid;
+        let is_ring_worker = mask("SigBlk:")? == RING_WORKERS_SIGNAL_MASK;
+        if !is_same_user && (!is_ring_worker || origin.uid == 0) {
+            return None;
+        }
+        let set = |name| Some(CapabilitySet::from_bits_retain(if is_same_user { mask(name)? } else { 0 }));
+        let (effective, permitted) = (set("CapEff:")?, set("CapPrm:")?);
+        let namespace = |thread: &str| fs::read_link(format!("/proc/{thread}/ns/user")).ok();
+        let id_map = |name| Some(ranges(&read(origin.thread, name)?));
+        let namespace =
+            match permitted.is_empty() || namespace(&origin.thread.to_string()) == namespace("self") {
+                true => None,
+                false => Some(MappedIds { users: id_map("uid_map")?, groups: id_map("gid_map")? }),
+            };
+        let groups = numbers(field("Groups:")?).filter(|_| is_same_user).collect();
+        Some(Credentials { groups, effective, permitted, namespace, is_ring_worker })
+    }
+}
+
+/// Of the callers that the node cannot see, only root has capabilities.
+pub fn identify(origin: Origin) -> Caller {
+    let list = |set: CapabilitySet| {
+        CAPABILITIES.into_iter().filter(|&(bit, _)| set.contains(bit)).map(|(_, it)| it).collect()
+    };
+    let plain = Caller { uid: origin.uid, ..Caller::default() };
+    let mut caller = match Credentials::of(origin) {
+        None if origin.uid == 0 => Caller { capabilities: list(CapabilitySet::all()), ..plain },
+        None => Caller { is_hidden: true, ..plain },
+        Some(Credentials { groups, permitted, namespace, is_ring_worker: true, .. }) => {
+            Caller { groups, is_hidden: true, permitted: list(permitted), namespace, ..plain }
+        }
+        Some(Credentials { groups, effective, namespace, .. }) => {
+            Caller { groups, capabilities: list(effective), namespace, ..plain }
+        }
+    };
+    caller.groups.push(origin.gid);
+    caller.groups.sort_unstable();
+    caller
+}
+
+/// Whether the caller has the capability over every file.
+pub fn is_capable(origin: Origin, capability: CapabilitySet) -> bool {
+    Credentials::of(origin)
+        .map_or(origin.uid == 0, |it| it.effective.contains(capability) && it.namespace.is_none())
+}
+
+pub async fn system_call(host: Host, thread: u32) -> SystemCall {
+    loop {
+        // A worker of io_uring has no program counter, and shows whichever call its process was in when it was made.
+        let Some(call) = read(thread, "syscall").filter(|call| !call.ends_with(" 0x0\n")) else {
+            return SystemCall::Unknown;
+        };
+        match call.split_whitespace().next().unwrap_or_default().parse() {
+            Ok(number) if RENAMES.contains(&number) => return SystemCall::Rename,
+            Ok(number) if CHOWNS.contains(&number) => return SystemCall::Chown,
+            // A 32-bit program has other numbers, and its stack is in the lowest 4 GiB.
+            Ok(_)
+                if call
+                    .split_whitespace()
+                    .nth_back(1)
+                    .is_some_and(|stack| stack.len() <= "0xffffffff".len()) =>
+            {
+                return SystemCall::Unknown;
+            }
+            Ok(_) => return SystemCall::Other,
+            // It is "running" until it has gone to sleep on its request.
+            Err(_) => host.sleep(FALLING_ASLEEP_TIME).await,
+        }
+    }
+}
+
+#[expect(unsafe_code)]
+pub fn hurry(thread: u32) {
+    // Otherwise one loan could be taken for the thread's own policy.
+    static ONE_AT_A_TIME: Mutex<()> = Mutex::new(());
+    let (_turn, thread) =
+        (ONE_AT_A_TIME.lock().unwrap_or_else(PoisonError::into_inner), thread.cast_signed());
+    // SAFETY: this call has no pointer.
+    let own = unsafe { libc::sched_getscheduler(thread) };
+    // SAFETY: this one only reads its parameter.
+    let set = |thread, policy, sched_priority| unsafe {
+        libc::sched_setscheduler(thread, policy, &libc::sched_param { sched_priority }) == 0
+    };
+    let is_ordinary =
+        matches!(own & !libc::SCHED_RESET_ON_FORK, libc::SCHED_OTHER | libc::SCHED_BATCH | libc::SCHED_IDLE);
+    // The thread may take this very core, and must not keep its loan from ending.
+    if thread != 0 && is_ordinary && set(0, libc::SCHED_FIFO, 2) {
+        set(thread, libc::SCHED_FIFO | libc::SCHED_RESET_ON_FORK, 1);
+        thread::sleep(REAL_TIME_LOAN);
+        set(thread, own, 0);
+        set(0, libc::SCHED_OTHER, 0);
+    }
+}
+
+/// A machine that does not say is taken to be the strictest.
+pub fn protections() -> Protections {
+    let setting = |name| fs::read(format!("/proc/sys/fs/protected_{name}")).ok()?.first().copied();
+    let directory_bits = match setting("regular") {
+        Some(b'0') => 0,
+        Some(b'1') => 0o002,
+        _ => 0o022,
+    };
+    Protections { hard_links: setting("hardlinks") != Some(b'0'), directory_bits }
+}
+
+/// Each line of `/etc/subuid` has a user's name, the first of that user's further uids, and a count.
+pub fn subordinate_uids() -> Vec<Range<u32>> {
+    let range = |line: &str| {
+        let mut numbers = line.split(':').skip(1).map(|field| field.trim().parse::<u32>().ok());
+        let first = numbers.next()??;
+        Some(first..first.saturating_add(numbers.next()??))
+    };
+    fs::read_to_string("/etc/subuid").unwrap_or_default().lines().filter_map(range).collect()
+}
+
+pub fn read(thread: u32, file: &str) -> Option<String> {
+    Some(String::from_utf8_lossy(&fs::read(format!("/proc/{thread}/{file}")).ok()?).into_owned())
+}
+
+fn numbers(text: &str) -> impl Iterator<Item = u32> {
+    text.split_whitespace().map_while(|word| word.parse().ok())
+}
+
+/// Each line of an id map has the first id inside the namespace, the first id as its reader sees it, and a count.
+fn ranges(id_map: &str) -> Vec<Range<u64>> {
+    let range = |line| match numbers(line).map(u64::from).collect::<Vec<_>>()[..] {
+        [_, first, count] => Some(first..first + count),
+        _ => None,
+    };
+    id_map.lines().filter_map(range).collect()
+}

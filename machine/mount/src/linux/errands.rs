@@ -1,0 +1,167 @@
+//! The threads on which the node makes system calls on its own mount.
+//!
+//! Such a call can outlast a killed node, until its successor answers. So these threads have a table of descriptors of
+//! their own, and keep neither the data directory locked nor any socket open. It follows that they must never run the
+//! node's logic. One ordinary thread passes their results on.
+
+use std::collections::{BTreeMap, VecDeque};
+use std::os::fd::{AsRawFd, BorrowedFd, OwnedFd, RawFd};
+use std::sync::{Arc, Condvar, Mutex, MutexGuard, PoisonError, mpsc};
+use std::{io, mem, ptr, thread};
+
+use futures::FutureExt;
+use futures::channel::oneshot;
+use larkfs_runtime::Baton;
+use larkfs_vfs::{ErrandId, Finished};
+use rustix::fs::{Mode, OFlags};
+
+const IDLE_THREADS_MAX: usize = 4;
+const STACK_BYTES: usize = 128 * 1024;
+const FUSE_DEV_IOC_CLONE: u32 = 0x8004_e500;
+
+/// Is given the FUSE device, and returns what delivers its result.
+type Job = Box<dyn FnOnce(BorrowedFd) -> Delivery + Send>;
+type Delivery = Box<dyn FnOnce() + Send>;
+
+/// A call may wait for any time, so each gets a thread at once. Its clones share those threads.
+#[derive(Clone)]
+pub struct Errands(Arc<Pool>);
+
+struct Pool {
+    state: Mutex<State>,
+    has_job: Condvar,
+    results: mpsc::Sender<Delivery>,
+    /// In the threads' own table.
+    device: RawFd,
+}
+
+#[derive(Default)]
+struct State {
+    jobs: VecDeque<(ErrandId, Job)>,
+    idle_threads: usize,
+    running: BTreeMap<u32, ErrandId>,
+}
+
+impl Errands {
+    pub(super) fn start(baton: Baton<()>, device: BorrowedFd, root: OwnedFd) -> io::Result<Errands> {
+        let (results, finished) = mpsc::channel::<Delivery>();
+        let relay = move || finished.iter().for_each(|deliver| baton.post(|(), _| deliver()));
+        thread::Builder::new().name("errand-results".into()).spawn(relay)?;
+
+        let device = clone_device(device)?;
+        let (state, has_job) = Default::default();
+        let errands = Errands(Arc::new(Pool { state, has_job, results, device: device.as_raw_fd() }));
+        let (first, kept, (tell, has_left)) =
+            (errands.clone(), [device.as_raw_fd(), root.as_raw_fd()], mpsc::channel());
+        spawn(move || {
+            let left = leave_process(kept);
+            let is_apart = left.is_ok();
+            if tell.send(left).is_ok() && is_apart {
+                first.state().running.insert(this_thread(), ErrandId::OTHER);
+                // `open_by_handle_at` finds the mount by the working directory. If this fails, the mount has gone.
+                let _ = rustix::process::fchdir(own_descriptor(kept[1]));
+                first.state().idle_threads += 1;
+                first.work();
+            }
+        })?;
+        has_left.recv().map_err(io::Error::other)?.map(|()| errands)
+    }
+
+    /// `call` may use only the descriptor that it is given, which is the FUSE device, and those that errands have opened.
+    pub fn run<T: Send + 'static>(
+        &self,
+        errand: ErrandId,
+        call: impl FnOnce(BorrowedFd) -> T + Send + 'static,
+    ) -> Finished<T> {
+        let (sender, result) = oneshot::channel();
+        let job: Job = Box::new(move |device| {
+            let outcome = call(device);
+            Box::new(move || drop(sender.send(outcome)))
+        });
+        self.state().jobs.push_back((errand, job));
+        self.0.has_job.notify_one();
+        result.map(|outcome| outcome.expect("every job is run")).boxed_local()
+    }
+
+    /// What one of the node's own threads is doing.
+    pub fn errand_of(&self, thread: u32) -> Option<ErrandId> {
+        self.state().running.get(&thread).copied()
+    }
+
+    /// The thread counts as idle already.
+    fn work(&self) {
+        let (thread, mut state) = (this_thread(), self.state());
+        while state.idle_threads <= IDLE_THREADS_MAX || !state.jobs.is_empty() {
+            let Some((errand, job)) = state.jobs.pop_front() else {
+                state = self.0.has_job.wait(state).unwrap_or_else(PoisonError::into_inner);
+                continue;
+            };
+            state.running.insert(thread, errand);
+            // The last idle thread starts another, which takes its place in the count.
+            let is_last = state.idle_threads == 1;
+            state.idle_threads -= usize::from(!is_last);
+            drop(state);
+            let errands = self.clone();
+            if is_last && spawn(move || errands.work()).is_err() {
+                self.state().idle_threads -= 1;
+            }
+            let _the_node_may_have_stopped = self.0.results.send(job(own_descriptor(self.0.device)));
+            state = self.state();
+            state.running.remove(&thread);
+            state.idle_threads += 1;
+        }
+        state.idle_threads -= 1;
+    }
+
+    fn state(&self) -> MutexGuard<'_, State> {
+        self.0.state.lock().unwrap_or_else(PoisonError::into_inner)
+    }
+}
+
+fn spawn(work: impl FnOnce() + Send + 'static) -> io::Result<()> {
+    thread::Builder::new().name("errand".into()).stack_size(STACK_BYTES).spawn(work).map(drop)
+}
+
+fn this_thread() -> u32 {
+    rustix::thread::gettid().as_raw_nonzero().get().unsigned_abs()
+}
+
+#[expect(unsafe_code)]
+fn own_descriptor(kept: RawFd) -> BorrowedFd<'static> {
+    // SAFETY: it is one of the two that `leave_process` keeps, which no errand closes.
+    unsafe { BorrowedFd::borrow_raw(kept) }
+}
+
+/// Another descriptor of the connection, through which no request is read. Linux fails the requests that have been read
+/// once their own descriptor is closed, which an errand that waits for one of them must not prevent.
+#[expect(unsafe_code)]
+fn clone_device(device: BorrowedFd) -> io::Result<OwnedFd> {
+    let clone = rustix::fs::open("/dev/fuse", OFlags::RDWR | OFlags::CLOEXEC, Mode::empty())?;
+    // SAFETY: this request reads one 32-bit number.
+    match unsafe { libc::ioctl(clone.as_raw_fd(), FUSE_DEV_IOC_CLONE as _, &device.as_raw_fd()) } {
+        0 => Ok(clone),
+        _ => Err(io::Error::last_os_error()),
+    }
+}
+
+/// Gives this thread, and those that it starts, their own working directory, and only the descriptors that are `kept`.
+/// They take no signals, since the node's handlers pass those on through a descriptor.
+#[expect(unsafe_code)]
+fn leave_process(mut kept: [RawFd; 2]) -> io::Result<()> {
+    kept.sort_unstable();
+    // SAFETY: the set of signals is ours. The other threads keep their table, and this one owns nothing in its copy.
+    unsafe {
+        let mut signals = mem::zeroed();
+        libc::sigfillset(&mut signals);
+        libc::pthread_sigmask(libc::SIG_BLOCK, &signals, ptr::null_mut());
+        if libc::unshare(libc::CLONE_FILES | libc::CLONE_FS) != 0 {
+            return Err(io::Error::last_os_error());
+        }
+        for (first, last) in [(0, kept[0] - 1), (kept[0] + 1, kept[1] - 1), (kept[1] + 1, RawFd::MAX)] {
+            if first <= last && libc::syscall(libc::SYS_close_range, first, last, 0) != 0 {
+                return Err(io::Error::last_os_error());
+            }
+        }
+    }
+    Ok(())
+}
