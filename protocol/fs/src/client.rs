@@ -347,12 +347,22 @@ impl Client {
         }
     }
 
+    /// Tries once. Unlike [`Client::lock`], it may be refused for a lock whose last descriptor has just been closed.
+    pub async fn try_lock(&self, handle: Handle, lock: Lock) -> Result<()> {
+        self.parts.locks.try_lock(handle, lock, self.user()).await
+    }
+
+    /// Waits until nothing is in the way of `lock`, and does not take it.
+    pub async fn await_free(&self, handle: Handle, lock: &Lock) -> Result<()> {
+        self.parts.locks.await_free(handle, lock, self.user().0).await
+    }
+
     /// An owner that has heard of its lost lock, and gives up the whole file, may start afresh.
     pub async fn unlock(&self, handle: Handle, owner: LockOwner, range: Range<u64>) -> Result<()> {
         self.parts.locks.unlock(handle, owner, range).await
     }
 
-    /// A lock that is in the way of this one, and the node that holds it.
+    /// A lock that is in the way of this one, and the node that holds it. Another node's lock has no `pid`.
     pub async fn test_lock(&self, handle: Handle, lock: Lock) -> Result<Option<(NodeId, Lock)>> {
         self.parts.locks.test_lock(handle, lock).await
     }

@@ -122,6 +122,16 @@ impl Locks {
     }
 
     pub async fn test_lock(&self, handle: Handle, lock: Lock) -> Result<Option<(NodeId, Lock)>> {
+        if self.test_once(handle, lock.clone()).await?.is_none() {
+            return Ok(None);
+        }
+        self.await_closes(handle, &lock).await?;
+        let (conflict, me) = (self.test_once(handle, lock).await?, self.session.view().me());
+        // Here, another machine's process id would name some innocent process.
+        Ok(conflict.map(|(node, lock)| (node, Lock { pid: if node == me { lock.pid } else { 0 }, ..lock })))
+    }
+
+    async fn test_once(&self, handle: Handle, lock: Lock) -> Result<Option<(NodeId, Lock)>> {
         let opened = self.files.opened(handle)?;
         let file = opened.file();
         // A handle that has just been released may still be giving up its locks.

@@ -20,9 +20,11 @@ mod ids;
 mod kernel;
 mod lapses;
 mod listings;
+mod locks;
 mod names;
 mod types;
 mod vfs;
+mod writes;
 
 pub use error::{Error, Result};
 pub use ids::{ErrandId, Fh, Vnode};
@@ -34,3 +36,4 @@ pub use types::{
     ReadInto, RenameMode, Time,
 };
 pub use vfs::Vfs;
+pub use writes::{AllocateMode, WriteFlags};

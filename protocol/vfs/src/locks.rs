@@ -1,0 +1,54 @@
+//! `fcntl` and `flock` locks. The kernel keeps none itself.
+
+use std::ops::Range;
+use std::pin::pin;
+
+use futures::future::{Either, select};
+use larkfs_fs::{Lock, LockOwner, Refusal};
+
+use crate::error::{Error, Result};
+use crate::ids::Fh;
+use crate::types::Origin;
+use crate::vfs::Vfs;
+
+const LOCKED: larkfs_fs::Error = larkfs_fs::Error::Refused(Refusal::Locked);
+
+impl Vfs {
+    /// `SETLK`.
+    pub async fn try_lock(&self, origin: Origin, fh: Fh, lock: Lock) -> Result<()> {
+        Ok(self.client.as_user(origin.uid).lock(self.handles.resolve(fh).await?, lock, false).await?)
+    }
+
+    /// `SETLKW`. As on a local disk, a `signal` ends it only while another lock is in its way. Otherwise a program with a
+    /// fast timer would never get even a free lock.
+    pub async fn lock(
+        &self,
+        origin: Origin,
+        fh: Fh,
+        lock: Lock,
+        signal: impl Future<Output = ()>,
+    ) -> Result<()> {
+        let (client, handle) = (self.client.as_user(origin.uid), self.handles.resolve(fh).await?);
+        let (account, mut signal) = (client.as_user(self.kernel.account(origin.uid)), pin!(signal));
+        loop {
+            match client.try_lock(handle, lock.clone()).await {
+                Err(LOCKED) => {}
+                outcome => return Ok(outcome?),
+            }
+            match select(signal.as_mut(), pin!(account.await_free(handle, &lock))).await {
+                Either::Left(_) => return Err(Error::Interrupted),
+                Either::Right((waited, _)) => waited?,
+            }
+        }
+    }
+
+    /// `SETLK` and `SETLKW` with `F_UNLCK`. All that the lock's user has written on this node is saved first.
+    pub async fn unlock(&self, _: Origin, fh: Fh, owner: LockOwner, range: Range<u64>) -> Result<()> {
+        Ok(self.client.unlock(self.handles.resolve(fh).await?, owner, range).await?)
+    }
+
+    /// `GETLK`. Returns a lock that is in the way.
+    pub async fn test_lock(&self, _: Origin, fh: Fh, lock: Lock) -> Result<Option<Lock>> {
+        Ok(self.client.test_lock(self.handles.resolve(fh).await?, lock).await?.map(|(_, lock)| lock))
+    }
+}
