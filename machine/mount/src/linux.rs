@@ -87,9 +87,13 @@ impl Kernel for Linux {
         self.errands.run(errand, move |_| caches::copy_of(vnode, true).ok())
     }
 
-    fn walk(&self, errand: ErrandId, dir: Vnode, path: &[Name]) -> Finished {
+    fn touch(&self, errand: ErrandId, vnode: Vnode) -> Finished {
+        self.errands.run(errand, move |_| drop(caches::touch(vnode)))
+    }
+
+    fn walk(&self, errand: ErrandId, dir: Vnode, path: &[Name]) -> Finished<bool> {
         let path = Vec::from_iter(path.iter().map(Name::as_bytes)).join(&b'/');
-        self.errands.run(errand, move |_| drop(caches::walk(dir, &path)))
+        self.errands.run(errand, move |_| caches::walk(dir, &path).is_ok())
     }
 
     fn hurry(&self, threads: Vec<u32>) -> Finished {

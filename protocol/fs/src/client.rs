@@ -1,5 +1,7 @@
 //! The public calls, and which part carries out each of them.
 
+mod cached;
+
 use std::ops::Range;
 use std::path::PathBuf;
 use std::rc::Rc;
@@ -382,6 +384,27 @@ impl Client {
     /// file is fenced.
     pub async fn write_stores(&self, ino: Ino, offset: u64, old: Bytes, new: Bytes) -> Result<()> {
         self.parts.writer.write_stores(ino, offset, old, new).await
+    }
+
+    /// Whether the kernel may keep the file's pages.
+    pub fn holds_map(&self, ino: Ino) -> bool {
+        self.parts.session.sync_lease().is_some() && self.parts.session.pages_held_since(ino).is_some()
+    }
+
+    pub async fn acquire_map(&self, handle: Handle) -> Result<()> {
+        self.fill_pages(handle, 0, 0).await.map(drop)
+    }
+
+    /// Whether another node may be changing the file.
+    pub fn is_busy(&self, handle: Handle) -> bool {
+        self.parts.files.opened(handle).is_ok_and(|opened| self.cached_attr(opened.file().ino).is_none())
+    }
+
+    /// With buffered writes counted in, if a token covers it.
+    pub fn size(&self, ino: Ino) -> Option<u64> {
+        let mut attr = self.cached_attr(ino)?;
+        self.parts.files.file(ino).inspect(|file| file.buffer.borrow().count_into(&mut attr));
+        Some(attr.size)
     }
 
     /// Attributes for use while a fill is unanswered. [`getattr`](Client::getattr) could wait for that fill.

@@ -49,6 +49,33 @@ pub struct Attr {
     pub stamps: Stamps,
 }
 
+impl Attr {
+    /// An empty inode with one name, that only root may use.
+    pub fn blank(ino: Ino, kind: Kind) -> Attr {
+        let never = Timestamp::default();
+        Attr {
+            ino,
+            kind,
+            mode: 0,
+            uid: 0,
+            gid: 0,
+            nlink: 1,
+            rdev: 0,
+            size: 0,
+            stored_bytes: 0,
+            atime: never,
+            mtime: never,
+            ctime: never,
+            parent: Ino::default(),
+            version: 0,
+            rights_version: 0,
+            names_version: 0,
+            emptyings: 0,
+            stamps: Default::default(),
+        }
+    }
+}
+
 /// When an inode was last changed, by the latest version of the cluster's map that the changer knew. Unlike times, these
 /// can be compared between machines, so they tell the holder of a lost lock what the next holder cannot have touched.
 #[derive(Debug, Clone, Copy, Default, PartialEq, Eq, Serialize, Deserialize)]

@@ -4,45 +4,166 @@ use std::cell::LazyCell;
 use std::time::Duration;
 
 use larkfs_base::Bytes;
-use larkfs_fs::{Capability, Refusal, Revocation, SetAttr, Usage, XattrMode};
+use larkfs_fs::{
+    ACCESS_ACL, Attr, CAPABILITY_XATTR, Capability, Kind, Refusal, Revocation, SetAttr, Usage, XattrMode,
+};
+use scopeguard::ScopeGuard;
 
+use crate::errands::Errand;
 use crate::error::{Error, Result};
 use crate::ids::{Fh, Vnode};
+use crate::kernel::SystemCall;
+use crate::rights::{STICKY, has_set_ids};
+use crate::settling::PATIENCE;
 use crate::types::{AttrChange, AttrReply, Origin, Time};
 use crate::vfs::Vfs;
+use crate::vnodes::Role;
 
 /// The kernel checks who may write only in these.
-const XATTR_NAMESPACES: [&str; 4] = ["user.", "trusted.", "security.", "system.posix_acl_"];
+const XATTR_NAMESPACES: [&str; 4] = ["user.", "trusted.", "security.", ACLS];
+const ACLS: &str = "system.posix_acl_";
+const RETRY_PAUSE: Duration = Duration::from_millis(1);
 
 impl Vfs {
     /// `read` and `lseek` name their handle.
-    pub async fn getattr(&self, _: Origin, vnode: Vnode, _: Option<Fh>) -> Result<AttrReply> {
-        Ok(AttrReply { attr: self.client.getattr(vnode.ino()).await?, timeout: Duration::ZERO })
+    pub async fn getattr(&self, origin: Origin, vnode: Vnode, fh: Option<Fh>) -> Result<AttrReply> {
+        if let Some(errand) = self.errands.of(origin) {
+            return Ok(AttrReply {
+                attr: Box::pin(self.attr_for(errand, vnode)).await?,
+                timeout: Duration::ZERO,
+            });
+        }
+        let mut attr = self.present_attr(vnode).await?;
+        if attr.kind == Kind::Directory {
+            self.follow_if_moved(vnode, &attr);
+        }
+        if !self.is_ready(vnode, &attr) {
+            // Boxed, so that the commonest request needs only a small task.
+            attr = Box::pin(self.make_ready(vnode, attr, fh)).await?;
+        }
+        let is_current = self.vnodes.with(vnode, |known| known.role == Role::Current);
+        let may_keep = self.show(vnode, &attr)
+            && is_current
+            && self.is_ready(vnode, &attr)
+            && self.client.is_exact(&attr);
+        Ok(AttrReply { attr, timeout: if may_keep { self.gates.open(vnode) } else { Duration::ZERO } })
+    }
+
+    async fn present_attr(&self, vnode: Vnode) -> Result<Attr> {
+        let found = self.client.getattr(vnode.ino()).await.map_err(Error::from);
+        self.vnodes.with(vnode, |known| match (found, &known.last_attr) {
+            (Err(Error::STALE), Some(last)) => Ok(Attr { nlink: 0, ..**last }),
+            (found, _) => found.inspect(|attr| known.kind = Some(attr.kind)),
+        })
+    }
+
+    /// Whether nothing behind the vnode's gate is older than `attr`.
+    fn is_ready(&self, vnode: Vnode, attr: &Attr) -> bool {
+        self.is_settled(vnode, attr)
+            && match attr.kind {
+                Kind::Directory => !self.loans.is_revoking_in(vnode) && !self.moves.is_following(vnode),
+                _ => self.pages.of(vnode).is_none_or(|pages| !pages.is_being_swept()),
+            }
+    }
+
+    async fn make_ready(&self, vnode: Vnode, mut attr: Attr, fh: Option<Fh>) -> Result<Attr> {
+        let (Some(fh), Some(pages)) = (fh, self.pages.of(vnode)) else {
+            self.settle(vnode, &attr).await;
+            // The caller may have a lock that the move needs.
+            let _ = self.host.timeout(PATIENCE, self.moves.followed(vnode)).await;
+            self.loans.revoked_in(vnode).await;
+            return Ok(attr);
+        };
+        // This caller goes on by the kernel's size and pages, whatever it is answered.
+        pages.swept().await;
+        while !self.settle(vnode, &attr).await {
+            self.host.sleep(RETRY_PAUSE).await;
+            self.client.acquire_map(self.handles.resolve(fh).await?).await?;
+            attr = self.present_attr(vnode).await?;
+        }
+        Ok(attr)
+    }
+
+    async fn attr_for(&self, errand: Errand, vnode: Vnode) -> Result<Attr> {
+        if let Errand::Refresh(_, attr) = errand {
+            return Ok(*attr);
+        }
+        let attr = match self.vnodes.with(vnode, |known| known.kind) {
+            Some(kind) => Attr::blank(vnode.ino(), kind),
+            None => self.client.peek(vnode.ino()).await?,
+        };
+        // So that the kernel throws these attributes away.
+        self.kernel.expire(vnode);
+        Ok(attr)
     }
 
     pub async fn setattr(&self, origin: Origin, vnode: Vnode, change: AttrChange) -> Result<AttrReply> {
-        let AttrChange { mode, uid, gid, size, atime, mtime, fh, clears_set_ids } = change;
-        // For "now" the kernel fills in its coarse clock, which is behind the one that stamps writes.
-        let now = self.host.wall_clock();
-        let time = |time| if let Time::At(time) = time { time } else { now };
+        // This caller has the inode's lock.
+        self.vnodes.with(vnode, |known| known.is_imposed = false);
+        match self.errands.of(origin) {
+            None => {}
+            Some(Errand::ShowTimes) => return self.present_times(vnode),
+            Some(_) => return Err(Error::TryAgain),
+        }
+        let set = self.change_of(origin, vnode, change).await?;
+        // The change may be made although its caller is killed, and no manager tells this node of its own changes.
+        let unanswered = scopeguard::guard((), |()| self.settle_after_lock(vnode));
+        let changed = async {
+            if set.size.is_some() {
+                return self.truncate(origin, vnode, change.fh, set).await;
+            }
+            let attr = self.client_for(origin, &[], Some(vnode)).await?.setattr(vnode.ino(), set).await?;
+            Ok(self.prepare_to_impose(vnode, attr).await)
+        }
+        .await;
+        ScopeGuard::into_inner(unanswered);
+        Ok(self.impose(vnode, changed?))
+    }
+
+    async fn change_of(&self, origin: Origin, vnode: Vnode, change: AttrChange) -> Result<SetAttr> {
+        let AttrChange { mode, uid, gid, size, atime, mtime, clears_set_ids, .. } = change;
         let revoke = match size {
             Some(_) if clears_set_ids => Revocation::Everything,
             Some(_) => Revocation::Capabilities,
-            None if uid.is_some() || gid.is_some() => Revocation::Everything,
+            None if mode.is_some() || atime.is_some() || mtime.is_some() => Revocation::Nothing,
+            // The kernel sends an empty change for `chown(-1, -1)`, but also before some writes, which revoke by themselves.
+            None if uid.is_some() || gid.is_some() || self.is_chown_of_program(origin, vnode).await? => {
+                Revocation::Everything
+            }
             None => Revocation::Nothing,
         };
+        // The kernel goes by its own copy of a directory's sticky bit when it decides who may set `user.` attributes, and by
+        // that of a file's setuid and setgid bits when it decides who may link the file by descriptor.
+        let flips_special_bits = (mode.is_some() || revoke == Revocation::Everything) && {
+            let old = self.client.peek(vnode.ino()).await?;
+            let new = Attr { mode: mode.unwrap_or(revoke.apply_to(old.mode)), ..old };
+            has_set_ids(&old) != has_set_ids(&new)
+                || old.kind == Kind::Directory && (old.mode ^ new.mode) & STICKY != 0
+        };
+        // For "now" the kernel fills in its coarse clock, which is behind the one that stamps writes.
+        let now = self.host.wall_clock();
+        let time = |time| if let Time::At(time) = time { time } else { now };
         let is_touch = [atime, mtime] == [Some(Time::Now); 2];
         let (atime, mtime) = (atime.map(time), mtime.map(time));
-        let set = SetAttr { mode, uid, gid, size, atime, mtime, is_touch, revoke, flips_special_bits: false };
-        let attr = match fh.filter(|_| size.is_some()) {
-            Some(fh) => self.client.setattr_through(self.handles.resolve(fh).await?, set).await?,
-            None => self.client_for(origin).setattr(vnode.ino(), set).await?,
-        };
-        Ok(AttrReply { attr, timeout: Duration::ZERO })
+        Ok(SetAttr { mode, uid, gid, size, atime, mtime, is_touch, revoke, flips_special_bits })
     }
 
-    pub async fn getxattr(&self, _: Origin, vnode: Vnode, name: &[u8]) -> Result<Bytes> {
-        Ok(self.client.getxattr(vnode.ino(), name).await?)
+    /// Whether the caller is changing the owner of a setuid or setgid program.
+    async fn is_chown_of_program(&self, origin: Origin, vnode: Vnode) -> Result<bool> {
+        let is_program = has_set_ids(&self.client.peek(vnode.ino()).await?);
+        Ok(is_program && self.kernel.system_call(origin).await == SystemCall::Chown)
+    }
+
+    pub async fn getxattr(&self, origin: Origin, vnode: Vnode, name: &[u8]) -> Result<Bytes> {
+        let value = match origin.errand {
+            Some(_) => Err(Refusal::NoXattr.into()),
+            None => self.client.getxattr(vnode.ino(), name).await,
+        };
+        // The kernel keeps an ACL, and even that there is none, until the gate is next shut.
+        if name.starts_with(ACLS.as_bytes()) && (origin.errand.is_some() || !self.gates.may_be_open(vnode)) {
+            self.kernel.expire(vnode);
+        }
+        Ok(value?)
     }
 
     pub async fn listxattr(&self, origin: Origin, vnode: Vnode) -> Result<Vec<Bytes>> {
@@ -67,17 +188,32 @@ impl Vfs {
             Some([]) => return Err(Refusal::Invalid.into()),
             Some(_) => {}
         }
-        let mut caller = self.kernel.caller(origin);
+        let mut caller = self.identify(origin, &[], Some(vnode)).await?;
         if clears_setgid {
             // The kernel has found no group or capability that would let the file keep that bit.
             caller.is_hidden = false;
             caller.capabilities.retain(|&it| it != Capability::Fsetid);
         }
-        Ok(self.client.on_behalf_of(caller).setxattr(vnode.ino(), name, value, mode).await?)
+        // An ACL sets the mode's bits for the group, and those decide whether a setgid file counts as a program.
+        let is_program =
+            async || Ok::<_, Error>(name == ACCESS_ACL && has_set_ids(&self.client.peek(vnode.ino()).await?));
+        let was_program = is_program().await?;
+        self.client.on_behalf_of(caller).setxattr(vnode.ino(), name, value, mode).await?;
+        if was_program != is_program().await? {
+            self.client
+                .setattr(vnode.ino(), SetAttr { flips_special_bits: true, ..SetAttr::default() })
+                .await?;
+            self.settle_unasked(vnode).await;
+        }
+        Ok(())
     }
 
     pub async fn removexattr(&self, origin: Origin, vnode: Vnode, name: &[u8]) -> Result<()> {
-        Ok(self.client_for(origin).removexattr(vnode.ino(), name).await?)
+        // A `chown` removes a file's capabilities first. But it may yet be refused, and otherwise takes them by itself.
+        if name == CAPABILITY_XATTR && self.is_chown_of_program(origin, vnode).await? {
+            return Ok(());
+        }
+        Ok(self.client_for(origin, &[], Some(vnode)).await?.removexattr(vnode.ino(), name).await?)
     }
 
     pub fn statfs(&self) -> Usage {

@@ -1,25 +1,27 @@
 //! Requests that open, read and release files.
 
 use larkfs_base::Rope;
-use larkfs_fs::{Handle, Refusal, Seek};
+use larkfs_fs::{Attr, Handle, Name, Refusal, Revocation, Seek, SetAttr};
+use scopeguard::ScopeGuard;
 
 use crate::error::{Error, Result};
 use crate::ids::{Fh, Vnode};
-use crate::names::{entry, new_inode};
-use crate::types::{EntryReply, NewNode, OpenFlags, OpenReply, Origin, ReadInto};
+use crate::names::new_inode;
+use crate::pages::WHOLE_FILE;
+use crate::types::{AccessMode, EntryReply, NewNode, OpenFlags, OpenReply, Origin, ReadInto};
 use crate::vfs::Vfs;
+use crate::vnodes::{Contents, Place, Role};
 
 impl Vfs {
     pub async fn open(&self, origin: Origin, vnode: Vnode, flags: OpenFlags) -> Result<OpenReply> {
         if origin.errand.is_some() {
             return Ok(OpenReply { fh: Fh::OF_ERRANDS, direct_io: false, keep_cache: true, no_flush: true });
         }
-        Ok(self.opened(
-            origin,
-            vnode,
-            flags,
-            self.client.as_user(origin.uid).open(vnode.ino(), flags.access.into()).await?,
-        ))
+        let handle = self.client.as_user(origin.uid).open(vnode.ino(), flags.access.into()).await?;
+        let fh = scopeguard::guard(self.add_handle(origin, vnode, flags, handle), |fh| self.release(fh));
+        let attr = self.client.peek(vnode.ino()).await?;
+        self.prepare_pages(vnode, &attr, flags).await?;
+        Ok(self.open_reply(ScopeGuard::into_inner(fh), handle, flags))
     }
 
     pub async fn create(
@@ -30,41 +32,126 @@ impl Vfs {
         node: NewNode,
         flags: OpenFlags,
     ) -> Result<(EntryReply, OpenReply)> {
-        let (client, inode) = (self.client_for(origin), new_inode(origin, node));
-        let created = client.create(dir.ino(), name, inode, flags.access.into()).await;
-        let (made, handle) = match created {
-            Err(larkfs_fs::Error::Refused(Refusal::Exists)) if !flags.exclusive => return Err(Error::STALE),
-            created => created?,
+        let (client, place) =
+            (self.client_for(origin, &[dir], None).await?, Place { dir, name: Name::new(name)? });
+        // Each turn of the loop means that some other machine has got its own way.
+        let (attr, handle) = loop {
+            match client.create(dir.ino(), name, new_inode(origin, node.clone()), flags.access.into()).await {
+                Err(larkfs_fs::Error::Refused(Refusal::Exists)) if !flags.exclusive => {}
+                created => break created?,
+            }
+            if let Some(opened) = Box::pin(self.open_existing(origin, &place, flags)).await? {
+                break opened;
+            }
         };
-        let entry = entry(made);
-        Ok((entry, self.opened(origin, entry.vnode, flags, handle)))
+        let handle = scopeguard::guard(handle, |handle| self.client.release(handle));
+        let entry = self.new_entry(origin, &place, attr).await?;
+        let handle = ScopeGuard::into_inner(handle);
+        let fh =
+            scopeguard::guard(self.add_handle(origin, entry.vnode, flags, handle), |fh| self.release(fh));
+        self.prepare_pages(entry.vnode, &entry.attr.attr, flags).await?;
+        Ok((entry, self.open_reply(ScopeGuard::into_inner(fh), handle, flags)))
     }
 
-    fn opened(&self, origin: Origin, vnode: Vnode, flags: OpenFlags, handle: Handle) -> OpenReply {
-        let fh = self.handles.add(handle, vnode, false, flags, origin.uid);
-        OpenReply { fh, direct_io: true, keep_cache: false, no_flush: false }
+    /// Opens a file that another machine has made since the kernel looked. `ESTALE` would have the kernel look again, but
+    /// only once, and a lock file can come and go faster than that. `None` if it has gone again, or changed.
+    async fn open_existing(
+        &self,
+        origin: Origin,
+        place: &Place,
+        flags: OpenFlags,
+    ) -> Result<Option<(Attr, Handle)>> {
+        let Some(mut attr) = self.client.lookup(place.dir.ino(), place.name.as_bytes()).await? else {
+            return Ok(None);
+        };
+        let checked = self.check_open(origin, place.dir, &attr, flags).await;
+        let opened = async {
+            // The ACL is read after the mode, so the verdict holds only if the file's rights have not changed in between.
+            if self.client.peek(attr.ino).await?.rights_version != attr.rights_version {
+                return Ok(None);
+            }
+            if let Err(refusal) = checked {
+                return Ok(Some(Err(refusal)));
+            }
+            let client = self.client.as_user(origin.uid);
+            let handle = scopeguard::guard(client.open(attr.ino, flags.access.into()).await?, |it| {
+                self.client.release(it)
+            });
+            if flags.truncate {
+                let empty = SetAttr { size: Some(0), revoke: Revocation::Capabilities, ..SetAttr::default() };
+                attr = self.client_for(origin, &[], None).await?.setattr(attr.ino, empty).await?;
+            }
+            Ok(Some(Ok((attr, ScopeGuard::into_inner(handle)))))
+        };
+        match opened.await {
+            Err(Error::STALE) => Ok(None),
+            opened => opened?.transpose(),
+        }
+    }
+
+    fn add_handle(&self, origin: Origin, vnode: Vnode, flags: OpenFlags, handle: Handle) -> Fh {
+        let was_closed = self.pages.of(vnode).is_none();
+        let (pages, fh) =
+            (self.pages.add_handle(vnode), self.handles.add(handle, vnode, false, flags, origin.uid));
+        // No token covers the pages of a closed file, so they are kept only if it is known not to have changed.
+        let present = self.client.cached_attr(vnode.ino()).filter(|_| self.client.holds_map(vnode.ino()));
+        let are_stale = self.vnodes.with(vnode, |known| {
+            let are_right = Some(known.contents) == present.map(|it| Contents::Version(it.version));
+            was_closed
+                && !are_right
+                && std::mem::replace(&mut known.contents, Contents::Nothing) != Contents::Nothing
+        });
+        if are_stale {
+            self.host.spawn(pages.sweep(WHOLE_FILE));
+        }
+        fh
+    }
+
+    async fn prepare_pages(&self, vnode: Vnode, attr: &Attr, flags: OpenFlags) -> Result<()> {
+        let pages = self.pages.of(vnode).expect("it has a handle");
+        // The keeper has been told of the handle, so a later lapse will not miss it.
+        self.lapses.in_time().await;
+        pages.swept().await;
+        if !self.is_settled(vnode, attr) {
+            Box::pin(self.settle(vnode, attr)).await;
+        }
+        self.vnodes.with(vnode, |known| {
+            if known.contents != Contents::Nothing {
+                pages.note_padding(attr.size);
+            }
+            if flags.access != AccessMode::ReadOnly {
+                known.contents = Contents::Unknown;
+            }
+            if known.role == Role::Current { Ok(()) } else { Err(Error::STALE) }
+        })
+    }
+
+    fn open_reply(&self, fh: Fh, handle: Handle, flags: OpenFlags) -> OpenReply {
+        let direct_io = match flags.access {
+            AccessMode::WriteOnly => true,
+            AccessMode::ReadWrite => false,
+            // Such a reader recalls no writer, and meets no padding.
+            AccessMode::ReadOnly => {
+                !flags.exec && self.kernel.abilities().maps_direct_files && self.client.is_busy(handle)
+            }
+        };
+        OpenReply { fh, direct_io, keep_cache: true, no_flush: false }
     }
 
     /// Short only at the end of the file.
     pub async fn read(
         &self,
-        _: Origin,
-        _: Vnode,
+        origin: Origin,
+        vnode: Vnode,
         fh: Fh,
         offset: u64,
         len: usize,
         into: ReadInto,
     ) -> Result<Rope> {
         let handle = self.handles.resolve(fh).await?;
-        if into == ReadInto::Buffer {
-            return Ok(self.client.read(handle, offset, len).await?);
-        }
-        loop {
-            self.lapses.in_time().await;
-            let bytes = self.client.fill_pages(handle, offset, len).await?;
-            if self.lapses.deadline().is_some() {
-                return Ok(bytes);
-            }
+        match into {
+            ReadInto::Buffer => Ok(self.client.read(handle, offset, len).await?),
+            ReadInto::Pages => self.fill(origin.thread, vnode, handle, offset, len).await,
         }
     }
 
@@ -74,6 +161,8 @@ impl Vfs {
 
     /// Also lets go of the `flock` that was taken through the handle.
     pub fn release(&self, fh: Fh) {
-        self.handles.remove(fh);
+        if let Some(closed) = self.handles.remove(fh) {
+            self.pages.remove_handle(closed.vnode);
+        }
     }
 }

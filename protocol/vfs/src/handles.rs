@@ -5,23 +5,27 @@
 
 use std::cell::{Cell, RefCell};
 use std::collections::BTreeMap;
+use std::rc::Rc;
 
 use larkfs_fs::{Client, Handle};
 
 use crate::error::Result;
 use crate::ids::{Fh, Vnode};
+use crate::lapses::Lapses;
 use crate::types::{OpenFlags, OpenHandle};
 
 pub(crate) struct Handles {
     client: Client,
+    lapses: Rc<Lapses>,
     last: Cell<Fh>,
     open: RefCell<BTreeMap<Fh, (OpenHandle, Option<Handle>)>>,
 }
 
 impl Handles {
-    pub fn new(client: &Client, inherited: &[OpenHandle]) -> Handles {
+    pub fn new(client: &Client, lapses: Rc<Lapses>, inherited: &[OpenHandle]) -> Handles {
         Handles {
             client: client.clone(),
+            lapses,
             last: Cell::new(inherited.iter().map(|it| it.fh).fold(Fh::OF_ERRANDS, Fh::max)),
             open: RefCell::new(inherited.iter().map(|it| (it.fh, (*it, None))).collect()),
         }
@@ -30,15 +34,19 @@ impl Handles {
     pub fn add(&self, handle: Handle, vnode: Vnode, is_directory: bool, flags: OpenFlags, uid: u32) -> Fh {
         self.last.update(|last| Fh(last.0 + 1));
         let fh = self.last.get();
-        self.open.borrow_mut().insert(fh, (OpenHandle { fh, vnode, is_directory, flags, uid }, Some(handle)));
+        let open = OpenHandle { fh, vnode, is_directory, flags, uid };
+        self.lapses.note_open(open);
+        self.open.borrow_mut().insert(fh, (open, Some(handle)));
         fh
     }
 
-    pub fn remove(&self, fh: Fh) {
-        let removed = self.open.borrow_mut().remove(&fh);
-        if let Some((open, Some(handle))) = removed {
+    pub fn remove(&self, fh: Fh) -> Option<OpenHandle> {
+        let (open, handle) = self.open.borrow_mut().remove(&fh)?;
+        self.lapses.note_closed(fh);
+        if let Some(handle) = handle {
             self.close(open, handle);
         }
+        Some(open)
     }
 
     /// The client's handle for one of the kernel's.

@@ -1,22 +1,25 @@
 //! The numbers by which the kernel names things.
 
-use larkfs_base::Ino;
+use std::cmp::Ordering;
+use std::ops::RangeInclusive;
+
+use larkfs_base::{Ino, ShardId};
 
 /// One of the kernel's inodes, with its own attributes and pages. FUSE calls this a node id.
 ///
 /// It is the inode number, with an **alias** in bits that no inode number uses. So it means the same to a restarted node,
 /// and on every machine. The alias is zero unless the kernel must take one file for two, as after a file is fenced.
-#[derive(Debug, Clone, Copy, PartialEq, Eq, PartialOrd, Ord, Hash)]
+#[derive(Debug, Clone, Copy, PartialEq, Eq, Hash)]
 pub struct Vnode(pub u64);
 
 impl Vnode {
     pub const ROOT: Vnode = Vnode(Ino::ROOT.0);
-    pub const ALIASES: u8 = 16;
-    const ALIAS_SHIFT: u32 = 44;
-    const ALIAS_MASK: u64 = (Self::ALIASES as u64 - 1) << Self::ALIAS_SHIFT;
+    pub const ALIAS_MAX: u8 = 63;
+    const ALIAS_SHIFT: u32 = 41;
+    const ALIAS_MASK: u64 = (Self::ALIAS_MAX as u64) << Self::ALIAS_SHIFT;
 
     pub fn new(ino: Ino, alias: u8) -> Vnode {
-        assert!(ino.0 & Self::ALIAS_MASK == 0 && alias < Self::ALIASES, "{ino} has no alias {alias}");
+        assert!(ino.0 & Self::ALIAS_MASK == 0 && alias <= Self::ALIAS_MAX, "{ino} has no alias {alias}");
         Vnode(ino.0 | u64::from(alias) << Self::ALIAS_SHIFT)
     }
 
@@ -26,6 +29,28 @@ impl Vnode {
 
     pub fn alias(self) -> u8 {
         ((self.0 & Self::ALIAS_MASK) >> Self::ALIAS_SHIFT) as u8
+    }
+
+    pub(crate) fn all_of(ino: Ino) -> RangeInclusive<Vnode> {
+        Vnode::new(ino, 0)..=Vnode::new(ino, Self::ALIAS_MAX)
+    }
+
+    pub(crate) fn all_in(shard: ShardId) -> RangeInclusive<Vnode> {
+        let (Ino(first), Ino(shard_bits)) = (Ino::new(shard, 0), Ino::new(ShardId(u16::MAX), 0));
+        Vnode(first)..=Vnode(first | !shard_bits)
+    }
+}
+
+/// By shard, and then by inode.
+impl Ord for Vnode {
+    fn cmp(&self, other: &Vnode) -> Ordering {
+        (self.ino(), self.alias()).cmp(&(other.ino(), other.alias()))
+    }
+}
+
+impl PartialOrd for Vnode {
+    fn partial_cmp(&self, other: &Vnode) -> Option<Ordering> {
+        Some(self.cmp(other))
     }
 }
 

@@ -86,10 +86,15 @@ pub trait Kernel {
     /// past the end, and clears the rest of the last one. Ends with a [`Kernel::peek`].
     fn refresh(&self, errand: ErrandId, vnode: Vnode) -> Finished<Option<KernelCopy>>;
 
+    /// `fchownat` with no owner and no group. It waits for the inode's lock, and sends a `SETATTR` with no field. The kernel
+    /// keeps that answer whatever has happened since, and drops no page for its mtime.
+    fn touch(&self, errand: ErrandId, vnode: Vnode) -> Finished;
+
     /// `openat` with `O_PATH`, following no symbolic link. For each name it passes the directory's gate. If the kernel has
     /// the name with no timeout, it sends a `LOOKUP` under no lock. If it lacks the name, or that reply differs or says that
     /// it is absent, it sends one under a shared lock on the directory. `EINTR` ends the walk, and leaves the name as it is.
-    fn walk(&self, errand: ErrandId, dir: Vnode, path: &[Name]) -> Finished;
+    /// Returns whether the last name was found.
+    fn walk(&self, errand: ErrandId, dir: Vnode, path: &[Name]) -> Finished<bool>;
 
     /// Lends each thread real-time priority for a moment, so that it gets to let go of a page.
     fn hurry(&self, threads: Vec<u32>) -> Finished;

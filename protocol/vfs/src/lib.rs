@@ -10,30 +10,47 @@
 //! | `kernel` | What Linux can be made to do. |
 //! | `lapses` | The deadline, at which the keeper empties the kernel's caches. |
 //! | `handles` | Open files and directories. |
+//! | `vnodes`, `errands` | What the kernel has been told, and what the node's own calls on the mount are for. |
+//! | `gates`, `settling` | Timeouts of attributes; making the kernel's sizes and rights true. |
+//! | `pages`, `fills` | Dropping pages, and filling them. |
+//! | `loans`, `moves`, `renames` | Timeouts of names; directories that move; races with other machines' renames. |
+//! | `rights` | On whose behalf a change is made. |
+//! | `recalls`, `upkeep` | What happens when a token goes, and from time to time. |
 //! | `names`, `attributes`, `listings`, `files` | The requests. |
 
 mod attributes;
+mod errands;
 mod error;
 mod files;
+mod fills;
+mod gates;
 mod handles;
 mod ids;
 mod kernel;
 mod lapses;
 mod listings;
+mod loans;
 mod locks;
+mod moves;
 mod names;
+mod pages;
+mod recalls;
+mod renames;
+mod rights;
+mod settling;
 mod types;
+mod upkeep;
 mod vfs;
+mod vnodes;
 mod writes;
 
 pub use error::{Error, Result};
 pub use ids::{ErrandId, Fh, Vnode};
 pub use kernel::{Abilities, Finished, Kernel, KernelCopy, Protections, SystemCall};
 pub use larkfs_fs::{Attr, Caller, Capability, DirEntry, Kind, MappedIds, Name, Seek, Usage, XattrMode};
-pub use types::Lookup;
 pub use types::{
-    AccessMode, AttrChange, AttrReply, EntryReply, NewNode, OpenFlags, OpenHandle, OpenReply, Origin,
-    ReadInto, RenameMode, Time,
+    AccessMode, AttrChange, AttrReply, EntryReply, Inheritance, Lookup, NewNode, OpenFlags, OpenHandle,
+    OpenReply, Origin, ReadInto, RenameMode, Time,
 };
 pub use vfs::Vfs;
 pub use writes::{AllocateMode, WriteFlags};

@@ -1,6 +1,6 @@
 //! Requests that read a directory.
 
-use larkfs_fs::{Caller, DirEntry};
+use larkfs_fs::DirEntry;
 
 use crate::error::Result;
 use crate::ids::{Fh, Vnode};
@@ -9,7 +9,7 @@ use crate::vfs::Vfs;
 
 impl Vfs {
     pub async fn opendir(&self, origin: Origin, dir: Vnode) -> Result<OpenReply> {
-        let client = self.client.on_behalf_of(Caller { uid: origin.uid, ..Caller::default() });
+        let client = self.client.as_user(self.kernel.account(origin.uid));
         let fh =
             self.handles.add(client.opendir(dir.ino()).await?, dir, true, OpenFlags::default(), origin.uid);
         Ok(OpenReply { fh, direct_io: false, keep_cache: false, no_flush: false })

@@ -3,23 +3,148 @@
 use std::time::Duration;
 
 use larkfs_base::Bytes;
-use larkfs_fs::{Attr, Caller, NewInode};
+use larkfs_fs::{Attr, Caller, Kind, Name, NewInode, Unlinked};
+use scopeguard::ScopeGuard;
 
+use crate::errands::Errand;
 use crate::error::{Error, Result};
 use crate::ids::Vnode;
+use crate::renames::Found;
 use crate::types::{AttrReply, EntryReply, Lookup, NewNode, Origin, RenameMode};
 use crate::vfs::Vfs;
+use crate::vnodes::{Place, Role};
 
 impl Vfs {
-    pub async fn lookup(&self, _: Origin, dir: Vnode, name: &[u8]) -> Result<Lookup> {
-        Ok(match self.client.lookup(dir.ino(), name).await? {
-            Some(attr) => Lookup::Found(entry(attr)),
-            None => Lookup::Absent { timeout: Duration::ZERO },
+    pub async fn lookup(&self, origin: Origin, dir: Vnode, name: &[u8]) -> Result<Lookup> {
+        let place = Place { dir, name: Name::new(name)? };
+        match self.errands.of(origin) {
+            None | Some(Errand::Follow) => {}
+            Some(errand) => return Box::pin(self.confirm(errand, &place)).await.map(Lookup::Found),
+        }
+        let Some((attr, role)) = self.find(origin, &place).await? else {
+            self.note_replaced(origin, &place, None);
+            self.last_lookups.note(origin.thread, Found { place, given: None });
+            return Ok(Lookup::Absent { timeout: Duration::ZERO });
+        };
+        let vnode = self.give(origin, &place, &attr, role)?;
+        self.show(vnode, &attr);
+        self.note_sighting(vnode);
+        self.last_lookups.note(origin.thread, Found { place, given: Some((vnode, attr.rights_version)) });
+        Ok(Lookup::Found(entry(vnode, attr)))
+    }
+
+    /// What a name leads to, once the kernel is ready to be told so.
+    async fn find(&self, origin: Origin, place: &Place) -> Result<Option<(Attr, Role)>> {
+        let Some(attr) = self.client.lookup(place.dir.ino(), place.name.as_bytes()).await? else {
+            return Ok(None);
+        };
+        let is_familiar = |&vnode: &Vnode| {
+            self.vnodes.with(vnode, |known| known.place() == Some(place) && !known.has_other_names)
+                && self.is_settled(vnode, &attr)
+        };
+        let Some(vnode) = self.vnodes.current(attr.ino).filter(|it| !is_familiar(it)) else {
+            return Ok(Some((attr, Role::Current)));
+        };
+        // Boxed, so that the commonest request needs only a small task.
+        Box::pin(async {
+            if self.needs_double(origin, place, vnode, &attr).await {
+                return Ok(Some((attr, Role::Double)));
+            }
+            self.settle(vnode, &attr).await;
+            self.prepare_for_name(vnode, place).await;
+            Ok(Some((attr, Role::Current)))
+        })
+        .await
+    }
+
+    /// Only the kernel's latest name for a vnode can be revoked, so any loan ends before it is given another.
+    pub(crate) async fn prepare_for_name(&self, vnode: Vnode, place: &Place) {
+        let former_loan = self.vnodes.get(vnode, |known| {
+            if known.place() != Some(place) {
+                known.has_other_names = true;
+                if std::mem::take(&mut known.was_lent) {
+                    known.former_loan = known.place().cloned().map(Box::new);
+                }
+            }
+            known.former_loan.clone()
+        });
+        if let Some(former_loan) = former_loan.flatten() {
+            self.revoke_loan(&former_loan);
+            self.loans.revoked_in(former_loan.dir).await;
+        }
+    }
+
+    /// Records that the kernel is about to be given an inode under a name.
+    pub(crate) fn give(&self, origin: Origin, place: &Place, attr: &Attr, role: Role) -> Result<Vnode> {
+        let vnode = self.vnodes.give(attr, role).ok_or(Error::STALE)?;
+        let (is_directory, earlier) =
+            (attr.kind == Kind::Directory, self.vnodes.with(vnode, |it| it.place().cloned()));
+        if earlier.as_ref() == Some(place) && self.vnodes.occupant(place) == Some(vnode) {
+            return Ok(vnode);
+        }
+        self.note_replaced(origin, place, Some(vnode));
+        self.vnodes.set_place(vnode, Some(place.clone()));
+        self.vnodes.with(vnode, |known| {
+            known.names_version = attr.names_version;
+            known.has_other_names |= earlier.as_ref().is_some_and(|earlier| earlier != place);
+            known.has_other_names &= !is_directory;
+        });
+        if is_directory {
+            self.lapses.note_named(vnode, true);
+            // The kernel may fail to move it.
+            if origin.errand.is_none() && (earlier.is_some() || role == Role::Double) {
+                self.follow_soon(Vnode::new(attr.ino, 0));
+            }
+        }
+        Ok(vnode)
+    }
+
+    /// The kernel drops a name that it is told is false, even if it has meanwhile moved that directory elsewhere.
+    fn note_replaced(&self, origin: Origin, place: &Place, by: Option<Vnode>) {
+        if let Some(former) =
+            self.vnodes.vacate(place).filter(|&it| Some(it) != by && origin.errand.is_none())
+        {
+            self.follow_soon(former);
+        }
+    }
+
+    /// Answers an errand that may only confirm what the kernel has.
+    async fn confirm(&self, errand: Errand, place: &Place) -> Result<EntryReply> {
+        let attr = self.client.lookup(place.dir.ino(), place.name.as_bytes()).await.ok().flatten();
+        let is_found = |vnode: &Vnode| attr.and_then(|it| self.vnodes.current(it.ino)) == Some(*vnode);
+        // The notice voids the attributes.
+        let vnode = self.vnodes.occupant(place).filter(|it| is_found(it) && self.kernel.expire(*it));
+        let (Some(vnode), Some(attr)) = (vnode, attr) else { return Err(Error::Interrupted) };
+        self.vnodes.give(&attr, Role::Current);
+        let lends = matches!(errand, Errand::Lend(lent) if lent == vnode);
+        Ok(EntryReply {
+            timeout: if lends { self.grant_loan(place, vnode) } else { Duration::ZERO },
+            ..entry(vnode, attr)
         })
     }
 
     /// `FORGET`, and each part of a `BATCH_FORGET`.
-    pub fn forget(&self, _: Vnode, _lookups: u64) {}
+    pub fn forget(&self, vnode: Vnode, lookups: u64) {
+        if self.vnodes.count_down(vnode, lookups) {
+            self.drop_entry(vnode);
+        }
+    }
+
+    pub(crate) fn drop_entry(&self, vnode: Vnode) {
+        if vnode == Vnode::ROOT || self.pages.of(vnode).is_some() {
+            return;
+        }
+        match self.vnodes.get(vnode, |known| known.place().filter(|_| known.was_lent).cloned()).flatten() {
+            // It is dropped when it is next found to be surplus.
+            Some(place) if self.loans.is_lent(&place) && self.kernel.expire(vnode) => {
+                self.revoke_loan(&place)
+            }
+            _ => {
+                self.vnodes.remove(vnode);
+                self.lapses.note_named(vnode, false);
+            }
+        }
+    }
 
     pub async fn readlink(&self, _: Origin, vnode: Vnode) -> Result<Bytes> {
         Ok(self.client.readlink(vnode.ino()).await?)
@@ -27,21 +152,56 @@ impl Vfs {
 
     /// `MKNOD`, `MKDIR` and `SYMLINK`.
     pub async fn make(&self, origin: Origin, dir: Vnode, name: &[u8], node: NewNode) -> Result<EntryReply> {
-        Ok(entry(self.client_for(origin).make(dir.ino(), name, new_inode(origin, node)).await?))
+        let client = self.client_for(origin, &[dir], None).await?;
+        let attr = client.make(dir.ino(), name, new_inode(origin, node)).await?;
+        self.new_entry(origin, &Place { dir, name: Name::new(name)? }, attr).await
     }
 
     pub async fn link(&self, origin: Origin, target: Vnode, dir: Vnode, name: &[u8]) -> Result<EntryReply> {
-        let caller =
-            Caller { protects_links: self.kernel.protections().hard_links, ..self.kernel.caller(origin) };
-        Ok(entry(self.client.on_behalf_of(caller).link(target.ino(), dir.ino(), name).await?))
+        let caller = self.identify(origin, &[dir], Some(target)).await?;
+        let client = self
+            .client
+            .on_behalf_of(Caller { protects_links: self.kernel.protections().hard_links, ..caller });
+        let attr = client.link(target.ino(), dir.ino(), name).await?;
+        self.new_entry(origin, &Place { dir, name: Name::new(name)? }, attr).await
+    }
+
+    /// The answer to a request that has made a name.
+    pub(crate) async fn new_entry(
+        &self,
+        origin: Origin,
+        place: &Place,
+        mut attr: Attr,
+    ) -> Result<EntryReply> {
+        let known = self.vnodes.current(attr.ino);
+        if let Some(vnode) = known {
+            self.prepare_for_name(vnode, place).await;
+            attr = self.prepare_to_impose(vnode, attr).await;
+        }
+        let vnode = self.give(origin, place, &attr, Role::Current)?;
+        if known.is_some() {
+            self.impose(vnode, attr);
+        } else {
+            self.show(vnode, &attr);
+        }
+        Ok(entry(vnode, attr))
     }
 
     pub async fn unlink(&self, origin: Origin, dir: Vnode, name: &[u8]) -> Result<()> {
-        Ok(self.client_for(origin).unlink(dir.ino(), name).await.map(drop)?)
+        let place = Place { dir, name: Name::new(name)? };
+        let found = self.found_by(origin, &place);
+        let unlinked = self.client_for(origin, &[dir], None).await?.unlink(dir.ino(), name).await?;
+        self.note_unlinked(&place, found, unlinked);
+        Ok(())
     }
 
     pub async fn rmdir(&self, origin: Origin, dir: Vnode, name: &[u8]) -> Result<()> {
-        Ok(self.client_for(origin).rmdir(dir.ino(), name, None).await?)
+        let place = Place { dir, name: Name::new(name)? };
+        let found = self.follow_unless_changed([self.found_by(origin, &place)]);
+        self.client_for(origin, &[dir], None).await?.rmdir(dir.ino(), name, self.victim(found[0])).await?;
+        ScopeGuard::into_inner(found);
+        self.vnodes.vacate(&place);
+        Ok(())
     }
 
     pub async fn rename(
@@ -52,20 +212,57 @@ impl Vfs {
         mode: RenameMode,
     ) -> Result<()> {
         if mode == RenameMode::Exchange {
-            return Err(Error::Unsupported);
+            return Err(larkfs_fs::Refusal::Invalid.into());
         }
-        let replace = mode == RenameMode::Replace;
-        Ok(self
-            .client_for(origin)
-            .rename(dir.ino(), name, new_dir.ino(), new_name, replace, None)
-            .await
-            .map(drop)?)
+        let (from, to) =
+            (Place { dir, name: Name::new(name)? }, Place { dir: new_dir, name: Name::new(new_name)? });
+        let found = self.follow_unless_changed([self.found_by(origin, &from), self.found_by(origin, &to)]);
+        let client = match dir == new_dir {
+            true => self.client_for(origin, &[dir], None).await?,
+            false => {
+                self.client_for(origin, &[dir, new_dir], found[0].filter(|&it| self.is_directory(it))).await?
+            }
+        };
+        let (replace, victim) = (mode == RenameMode::Replace, self.victim(found[1]));
+        let replaced = client.rename(dir.ino(), name, new_dir.ino(), new_name, replace, victim).await?;
+        // The kernel would carry a timeout along to the new name.
+        self.loans.revoked_in(dir).await;
+        let [moved, target] = ScopeGuard::into_inner(found);
+        self.note_unlinked(&to, target, replaced);
+        if let Some(moved) = moved {
+            self.vnodes.set_place(moved, Some(to));
+            if moved.alias() != 0 || new_dir.alias() != 0 {
+                self.follow_soon(Vnode::new(moved.ino(), 0));
+            }
+        }
+        Ok(())
+    }
+
+    /// After `ENOENT` or `EINTR` the kernel drops the names that a change concerns, so that `getcwd` fails there.
+    fn follow_unless_changed<T>(&self, found: T) -> ScopeGuard<T, impl FnOnce(T)>
+    where
+        T: IntoIterator<Item = Option<Vnode>>,
+    {
+        scopeguard::guard(found, |found| {
+            found.into_iter().flatten().for_each(|vnode| self.follow_soon(vnode))
+        })
+    }
+
+    /// The kernel counts down the links of the vnode that it has found, though the name may since have led elsewhere.
+    fn note_unlinked(&self, place: &Place, found: Option<Vnode>, unlinked: Option<Unlinked>) {
+        self.vnodes.vacate(place);
+        if let Some(found) =
+            found.filter(|&it| Some(it.ino()) != unlinked.map(|it| it.ino) && !self.is_directory(it))
+        {
+            self.settle_after_lock(found);
+        }
     }
 }
 
-pub(crate) fn entry(attr: Attr) -> EntryReply {
+fn entry(vnode: Vnode, attr: Attr) -> EntryReply {
+    // If the kernel lacks the vnode, no notice could void a timeout of these attributes.
     let timeout = Duration::ZERO;
-    EntryReply { vnode: Vnode::new(attr.ino, 0), attr: AttrReply { attr, timeout }, timeout }
+    EntryReply { vnode, attr: AttrReply { attr, timeout }, timeout }
 }
 
 pub(crate) fn new_inode(Origin { uid, gid, .. }: Origin, node: NewNode) -> NewInode {

@@ -133,6 +133,14 @@ pub struct OpenHandle {
     pub uid: u32,
 }
 
+/// What an earlier process has left on the connection.
+#[derive(Debug, Clone, Default, PartialEq, Eq)]
+pub struct Inheritance {
+    pub handles: Vec<OpenHandle>,
+    /// The directories that the kernel has, and the files whose names may have a timeout.
+    pub named: Vec<Vnode>,
+}
+
 /// Where the bytes of a `READ` go.
 #[derive(Debug, Clone, Copy, PartialEq, Eq)]
 pub enum ReadInto {

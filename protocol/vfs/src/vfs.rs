@@ -1,45 +1,98 @@
 //! What all requests share.
 
-use std::rc::Rc;
+use std::rc::{Rc, Weak};
 
-use larkfs_fs::{Client, NoKernel};
+use futures::channel::oneshot;
+use larkfs_fs::Client;
 use larkfs_host::Host;
 use larkfs_map::View;
 
+use crate::errands::Errands;
+use crate::gates::Gates;
 use crate::handles::Handles;
 use crate::kernel::Kernel;
 use crate::lapses::Lapses;
-use crate::types::{OpenHandle, Origin};
+use crate::loans::Loans;
+use crate::moves::Moves;
+use crate::pages::Pages;
+use crate::recalls::Recalls;
+use crate::renames::LastLookups;
+use crate::settling::Settling;
+use crate::types::Inheritance;
+use crate::vnodes::Vnodes;
 
 /// The file system, as one kernel sees it.
 pub struct Vfs {
     pub(crate) host: Host,
     pub(crate) client: Client,
     pub(crate) kernel: Rc<dyn Kernel>,
-    pub(crate) lapses: Lapses,
+    pub(crate) lapses: Rc<Lapses>,
     pub(crate) handles: Handles,
+    pub(crate) vnodes: Vnodes,
+    pub(crate) errands: Errands,
+    pub(crate) gates: Gates,
+    pub(crate) pages: Pages,
+    pub(crate) settling: Settling,
+    pub(crate) loans: Loans,
+    pub(crate) moves: Moves,
+    pub(crate) last_lookups: LastLookups,
+    this: Weak<Vfs>,
 }
 
 impl Vfs {
-    /// `start_client` is given what the client must tell of recalls. `inherited` has the handles that are open on a
-    /// connection which an earlier process has served, and is `None` for a new connection.
+    /// `start_client` is given what the client must tell of recalls. `inherited` is `None` for a new connection.
     pub fn start(
         view: &View,
         kernel: Rc<dyn Kernel>,
-        inherited: Option<Vec<OpenHandle>>,
+        inherited: Option<Inheritance>,
         start_client: impl FnOnce(Rc<dyn larkfs_fs::Kernel>) -> Client,
     ) -> Rc<Vfs> {
-        let client = start_client(Rc::new(NoKernel));
-        let handles = Handles::new(&client, inherited.as_deref().unwrap_or_default());
-        Rc::new(Vfs { host: view.host().clone(), client, kernel, lapses: Lapses::new(view), handles })
+        let (host, recalls, lapses) = (view.host(), Rc::new(Recalls::default()), Rc::new(Lapses::new(view)));
+        let client = start_client(recalls.clone());
+        let (vnodes, inherited) =
+            (Vnodes::new(kernel.clone(), inherited.is_none()), inherited.unwrap_or_default());
+        let vfs = Rc::new_cyclic(|this| Vfs {
+            host: host.clone(),
+            handles: Handles::new(&client, lapses.clone(), &inherited.handles),
+            vnodes,
+            errands: Errands::default(),
+            gates: Gates::new(host, kernel.clone(), lapses.clone()),
+            pages: Pages::new(host, kernel.clone()),
+            settling: Settling::default(),
+            loans: Loans::default(),
+            moves: Moves::default(),
+            last_lookups: LastLookups::default(),
+            client,
+            kernel,
+            lapses,
+            this: recalls.0.get_or_init(|| this.clone()).clone(),
+        });
+        for open in inherited.handles.iter().filter(|open| !open.is_directory) {
+            vfs.vnodes.with(open.vnode, |_| vfs.pages.add_handle(open.vnode));
+        }
+        vfs.revoke_inherited_loans(inherited.named);
+        host.spawn(vfs.clone().keep_tidy());
+        host.spawn(vfs.clone().keep_up_with_moves(view.clone()));
+        vfs
     }
 
     pub fn client(&self) -> &Client {
         &self.client
     }
 
-    /// The client through which a change must go, so that its manager can check the caller's right to it.
-    pub(crate) fn client_for(&self, origin: Origin) -> Client {
-        self.client.on_behalf_of(self.kernel.caller(origin))
+    pub(crate) fn shared(&self) -> Rc<Vfs> {
+        self.this.upgrade().expect("it is in use")
+    }
+
+    /// Runs `work` to its end in a task of its own, whether or not anybody goes on waiting for the result.
+    pub(crate) fn detach<F: Future + 'static>(&self, work: F) -> impl Future<Output = F::Output> + use<F> {
+        let (sender, result) = oneshot::channel();
+        self.host.spawn(async move { drop(sender.send(work.await)) });
+        async {
+            match result.await {
+                Ok(result) => result,
+                Err(oneshot::Canceled) => std::future::pending().await, // The node has crashed.
+            }
+        }
     }
 }

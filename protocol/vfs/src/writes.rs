@@ -59,7 +59,7 @@ impl Vfs {
     pub async fn truncate(&self, origin: Origin, vnode: Vnode, fh: Option<Fh>, set: SetAttr) -> Result<Attr> {
         Ok(match fh {
             Some(fh) => self.client.setattr_through(self.handles.resolve(fh).await?, set).await?,
-            None => self.client_for(origin).setattr(vnode.ino(), set).await?,
+            None => self.client_for(origin, &[], Some(vnode)).await?.setattr(vnode.ino(), set).await?,
         })
     }
 

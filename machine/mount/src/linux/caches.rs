@@ -8,7 +8,7 @@ use std::os::fd::{AsRawFd, BorrowedFd, FromRawFd, OwnedFd};
 use std::ptr;
 
 use larkfs_vfs::{KernelCopy, Vnode};
-use rustix::fs::{Advice, AtFlags, Mode, OFlags, ResolveFlags, StatxFlags, fadvise, openat2, statx};
+use rustix::fs::{Advice, AtFlags, Mode, OFlags, ResolveFlags, StatxFlags, chownat, fadvise, openat2, statx};
 use rustix::mm::{MapFlags, ProtFlags, mmap, munmap};
 use zerocopy::IntoBytes;
 
@@ -73,6 +73,10 @@ pub fn copy_of(vnode: Vnode, refreshes: bool) -> io::Result<KernelCopy> {
     }
     let copy = stat(AtFlags::STATX_DONT_SYNC)?;
     Ok(KernelCopy { size: copy.stx_size, mode: copy.stx_mode & 0o7777, uid: copy.stx_uid, gid: copy.stx_gid })
+}
+
+pub fn touch(vnode: Vnode) -> io::Result<()> {
+    Ok(chownat(open(vnode, OFlags::PATH)?, "", None, None, AtFlags::EMPTY_PATH)?)
 }
 
 pub fn walk(dir: Vnode, path: &[u8]) -> io::Result<OwnedFd> {

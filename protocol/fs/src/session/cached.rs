@@ -16,6 +16,10 @@ impl Session {
         self.cached(|tokens, now| tokens.inode(ino, offset, now))
     }
 
+    pub fn has_exact_times(&self, ino: Ino) -> bool {
+        self.0.tokens.borrow().has_exact_times(ino)
+    }
+
     pub fn cached_entry(&self, dir: Ino, name: &Name) -> Option<Option<Entry>> {
         let (entry, _) = self.cached(|tokens, now| tokens.name(dir, name, now))?;
         if entry.is_some_and(|entry| entry.kind == Kind::Directory) {
@@ -52,6 +56,8 @@ impl Session {
 
     /// See [`Tokens::begin_change`].
     pub fn begin_name_change(&self, dir: Ino, name: &Name) -> Option<Ticket> {
+        // A listing is amended, and not recalled.
+        self.0.kernel.expire(&Token::Name(dir, name.clone()));
         self.0.tokens.borrow_mut().begin_change(dir, name)
     }
 
@@ -63,6 +69,8 @@ impl Session {
         began: Option<Ticket>,
         now: Option<Option<Entry>>,
     ) -> bool {
+        // So are the directory's times.
+        self.0.kernel.expire(&Token::Inode(dir));
         self.0.tokens.borrow_mut().end_change(dir, name, began, now)
     }
 

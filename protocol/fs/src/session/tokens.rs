@@ -310,6 +310,10 @@ impl Tokens {
         }
     }
 
+    pub fn has_exact_times(&self, ino: Ino) -> bool {
+        matches!(self.held.get(&Token::Inode(ino)), Some(Held { known: Known::Inode(it), .. }) if it.usable_until == EXACT)
+    }
+
     /// The cleaner moves bytes without a recall, so an extent map can age under its token.
     pub fn forget_extents(&mut self, ino: Ino) {
         if let Some(Held { known: Known::Inode(inode), .. }) = self.held.get_mut(&Token::Inode(ino)) {

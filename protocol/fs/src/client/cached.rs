@@ -1,0 +1,24 @@
+//! What this node's tokens say at this instant. [`Kernel::expire`](crate::Kernel::expire) is called before any of it changes.
+
+use larkfs_base::Ino;
+use larkfs_meta::{Attr, Name};
+
+use super::Client;
+
+impl Client {
+    /// Without this node's buffered writes. A directory's times may be old.
+    pub fn cached_attr(&self, ino: Ino) -> Option<Attr> {
+        self.parts.session.cached_inode(ino, None).map(|view| view.attr)
+    }
+
+    /// Whether tokens cover all of these attributes.
+    pub fn is_exact(&self, attr: &Attr) -> bool {
+        self.cached_attr(attr.ino) == Some(*attr)
+            && self.parts.session.has_exact_times(attr.ino)
+            && !self.parts.files.has_writes(attr.ino)
+    }
+
+    pub fn cached_entry(&self, dir: Ino, name: &Name) -> Option<Ino> {
+        Some(self.parts.session.cached_entry(dir, name)??.ino)
+    }
+}

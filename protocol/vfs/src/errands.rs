@@ -1,0 +1,50 @@
+//! What each errand is for, so that its requests can be answered accordingly.
+
+use std::cell::{Cell, RefCell};
+use std::collections::BTreeMap;
+
+use larkfs_fs::Attr;
+
+use crate::ids::{ErrandId, Vnode};
+use crate::types::Origin;
+
+#[derive(Debug, Clone)]
+pub(crate) enum Errand {
+    /// Its `GETATTR` is to be answered with these attributes.
+    Refresh(Vnode, Box<Attr>),
+    /// Its `SETATTR` is to be answered with the present times.
+    ShowTimes,
+    /// Its `LOOKUP` of this vnode is to be given a timeout.
+    Lend(Vnode),
+    /// Its `LOOKUP`s are to be answered truly, so that the kernel moves a directory.
+    Follow,
+    /// No answer to it may change anything. An errand that has been given up is of this kind too.
+    Other,
+}
+
+#[derive(Default)]
+pub(crate) struct Errands {
+    last: Cell<u64>,
+    running: RefCell<BTreeMap<ErrandId, Errand>>,
+}
+
+impl Errands {
+    /// The errand is given up when the second result is dropped.
+    pub fn begin(&self, errand: Errand) -> (ErrandId, impl Drop + use<'_>) {
+        self.last.update(|last| last + 1);
+        let id = ErrandId(self.last.get());
+        self.running.borrow_mut().insert(id, errand);
+        (id, scopeguard::guard((), move |()| drop(self.running.borrow_mut().remove(&id))))
+    }
+
+    pub fn of(&self, origin: Origin) -> Option<Errand> {
+        Some(self.running.borrow().get(&origin.errand?).cloned().unwrap_or(Errand::Other))
+    }
+
+    /// Gives up those that would give the vnode less than this size.
+    pub fn give_up_refreshing_below(&self, vnode: Vnode, size: u64) {
+        let is_outdated =
+            |it: &Errand| matches!(it, Errand::Refresh(of, attr) if *of == vnode && attr.size < size);
+        self.running.borrow_mut().retain(|_, errand| !is_outdated(errand));
+    }
+}

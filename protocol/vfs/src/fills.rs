@@ -1,0 +1,73 @@
+//! Filling the kernel's pages.
+//!
+//! A fill is answered only under the file's Map token, before the deadline, and when the kernel has the true size. With too
+//! large a size it would take the padding of a short answer for data.
+
+use larkfs_base::Rope;
+use larkfs_fs::Handle;
+
+use crate::error::{Error, Result};
+use crate::ids::Vnode;
+use crate::pages::{PAGE_BYTES, STUCK_AFTER};
+use crate::settling::PATIENCE;
+use crate::vfs::Vfs;
+use crate::vnodes::{Contents, Role};
+
+/// A recall waits twice as long for a fill each time that it has overtaken it, so that even a slow one ends.
+const DOUBLINGS_MAX: u32 = 4;
+const UNSETTLED_TRIES_MAX: u32 = 25;
+
+impl Vfs {
+    pub(crate) async fn fill(
+        &self,
+        thread: u32,
+        vnode: Vnode,
+        handle: Handle,
+        offset: u64,
+        len: usize,
+    ) -> Result<Rope> {
+        let (pages, asked) = (self.pages.of(vnode).ok_or(Error::Unusable)?, offset..offset + len as u64);
+        let request = pages.lock(asked.clone());
+        let (mut times_overtaken, mut unsettled_tries) = (0, 0);
+        loop {
+            request.end_serving();
+            self.lapses.in_time().await;
+            pages.swept().await;
+            self.client.acquire_map(handle).await?;
+            if !request.begin_serving(PATIENCE * (1 << DOUBLINGS_MAX.min(times_overtaken))) {
+                continue;
+            }
+            let lapses = self.lapses.count();
+            let bytes = self.client.fill_pages(handle, offset, len).await?;
+            let (attr, end) = (self.client.peek(vnode.ino()).await?, offset + bytes.len() as u64);
+            if !self.settle(vnode, &attr).await {
+                let ends_early = end < asked.end && *self.kernel_sizes(vnode).end() > end;
+                let cut = self.settling.stuck_cut(self, vnode).await;
+                let would_be_cleared =
+                    cut.is_some_and(|at| at % PAGE_BYTES != 0 && (offset..end).contains(&at));
+                // Whoever is in the way is waiting for this very page. The kernel asks again if it was only reading ahead.
+                if would_be_cleared || ends_early && unsettled_tries == UNSETTLED_TRIES_MAX {
+                    self.host.meters().add("mount_fills_refused", 1);
+                    return Err(Error::Interrupted);
+                } else if ends_early {
+                    unsettled_tries += 1;
+                    self.host.sleep(STUCK_AFTER * unsettled_tries / 10).await;
+                    continue;
+                }
+            }
+            if self.vnodes.with(vnode, |known| known.role == Role::Retired) {
+                return Err(Error::Unusable);
+            }
+            if request.is_served() && self.lapses.count() == lapses && self.lapses.deadline().is_some() {
+                pages.note_fill(thread, asked, end);
+                self.vnodes.with(vnode, |known| {
+                    if known.contents == Contents::Nothing {
+                        known.contents = Contents::Version(attr.version);
+                    }
+                });
+                return Ok(bytes);
+            }
+            times_overtaken += 1;
+        }
+    }
+}

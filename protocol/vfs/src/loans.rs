@@ -1,0 +1,179 @@
+//! Names that have a timeout in the kernel.
+//!
+//! A program could take such an answer in at any later time, and no notice voids it. So programs never get one. An errand
+//! looks a popular name up again, and only its answer has a timeout: a **loan**. A loan may outlast the lease, since it is
+//! reached only through its directory's gate. That stays shut from the loss of a name's token until the loan is revoked.
+
+use std::cell::{Cell, RefCell};
+use std::collections::{BTreeMap, BTreeSet, VecDeque};
+use std::ops::RangeInclusive;
+use std::rc::Rc;
+use std::time::Duration;
+
+use larkfs_base::Instant;
+use larkfs_host::{Signal, Work};
+
+use crate::errands::Errand;
+use crate::ids::Vnode;
+use crate::pages::STUCK_AFTER;
+use crate::settling::PATIENCE;
+use crate::vfs::Vfs;
+use crate::vnodes::{Known, Place, Role};
+
+const LOAN: Duration = Duration::from_secs(60);
+/// A loan costs about as much as this many lookups.
+const SIGHTINGS_BEFORE_LOAN: u8 = 2;
+const LOANS_MAX: usize = 65_536;
+const WAITING_MAX: usize = 8192;
+const PATH_NAMES_MAX: usize = 128;
+
+#[derive(Default)]
+pub(crate) struct Loans {
+    lent: RefCell<BTreeMap<Place, (Vnode, Instant)>>,
+    /// The first is being lent.
+    waiting: RefCell<VecDeque<Vnode>>,
+    /// Those whose errand has been given a timeout, and may not have taken it in.
+    in_transit: RefCell<BTreeSet<Vnode>>,
+    /// How many loans are being revoked in each directory.
+    revoking: RefCell<BTreeMap<Vnode, usize>>,
+    /// Whether those of an earlier process are, in whichever directories.
+    is_revoking_inherited: Cell<bool>,
+    changed: Signal,
+}
+
+impl Loans {
+    pub fn is_revoking_in(&self, dir: Vnode) -> bool {
+        self.revoking.borrow().contains_key(&dir) || self.is_revoking_inherited.get()
+    }
+
+    pub async fn revoked_in(&self, dir: Vnode) {
+        self.changed.wait_until(|| !self.is_revoking_in(dir)).await
+    }
+
+    pub fn is_lent(&self, place: &Place) -> bool {
+        self.lent.borrow().contains_key(place) || self.is_revoking_in(place.dir)
+    }
+}
+
+fn only_place(known: &Known) -> Option<&Place> {
+    known.place().filter(|_| known.role == Role::Current && !known.has_other_names)
+}
+
+impl Vfs {
+    /// A program has looked the vnode up.
+    pub(crate) fn note_sighting(&self, vnode: Vnode) {
+        let is_due = |known: &mut Known| {
+            known.sightings = known.sightings.wrapping_add(1);
+            known.sightings == SIGHTINGS_BEFORE_LOAN && only_place(known).is_some()
+        };
+        let mut waiting = self.loans.waiting.borrow_mut();
+        if waiting.len() < WAITING_MAX && self.gates.may_open() && self.vnodes.with(vnode, is_due) {
+            waiting.push_back(vnode);
+            if waiting.len() == 1 {
+                self.host.spawn(self.shared().lend_in_turn());
+            }
+        }
+    }
+
+    async fn lend_in_turn(self: Rc<Self>) {
+        let first = || self.loans.waiting.borrow().front().copied();
+        while let Some(vnode) = first() {
+            let _goes_on_by_itself =
+                self.host.timeout(STUCK_AFTER, self.detach(self.clone().lend(vnode))).await;
+            self.loans.waiting.borrow_mut().pop_front();
+        }
+    }
+
+    /// The walk begins at the root, because opening a directory by handle would end the loan of its own name.
+    async fn lend(self: Rc<Self>, vnode: Vnode) {
+        let (mut path, mut from) = (Vec::new(), vnode);
+        while path.len() < PATH_NAMES_MAX
+            && let Some(Place { dir, name }) = self.vnodes.get(from, |known| known.place().cloned()).flatten()
+        {
+            path.insert(0, name);
+            from = dir;
+        }
+        if from == Vnode::ROOT {
+            let (errand, _given_up) = self.errands.begin(Errand::Lend(vnode));
+            self.kernel.walk(errand, from, &path).await;
+        }
+        self.vnodes.get(vnode, |known| known.sightings = 0);
+        let was_given_timeout = self.loans.in_transit.borrow_mut().remove(&vnode);
+        self.loans.changed.notify();
+        let is_lent =
+            |known: &mut Known| known.place().is_some_and(|it| self.loans.lent.borrow().contains_key(it));
+        if was_given_timeout && self.vnodes.get(vnode, is_lent) != Some(true) {
+            self.kernel.expire_names(vec![vnode]).await;
+        }
+    }
+
+    /// The timeout for the answer to [`Errand::Lend`], which has found the vnode at this place.
+    pub(crate) fn grant_loan(&self, place: &Place, vnode: Vnode) -> Duration {
+        let may_lend = self.client.cached_entry(place.dir.ino(), &place.name) == Some(vnode.ino())
+            && self.vnodes.with(vnode, |known| only_place(known) == Some(place))
+            && place.dir.alias() == 0
+            && !self.loans.is_revoking_in(place.dir)
+            && self.loans.lent.borrow().len() < LOANS_MAX
+            && self.lapses.note_named(vnode, true);
+        if !may_lend {
+            return Duration::ZERO;
+        }
+        self.vnodes.with(vnode, |known| known.was_lent = true);
+        self.loans.lent.borrow_mut().insert(place.clone(), (vnode, self.host.now() + LOAN));
+        self.loans.in_transit.borrow_mut().insert(vnode);
+        LOAN
+    }
+
+    pub(crate) fn revoke_loan(&self, place: &Place) {
+        let loan = self.loans.lent.borrow_mut().remove_entry(place);
+        self.revoke(loan);
+    }
+
+    pub(crate) fn revoke_loans_in(&self, dirs: RangeInclusive<Vnode>) {
+        let mut lent = self.loans.lent.borrow_mut();
+        let places = lent.range(Place::first_in(&dirs)..).map(|(place, _)| place);
+        let places = Vec::from_iter(places.take_while(|place| dirs.contains(&place.dir)).cloned());
+        self.revoke(places.iter().filter_map(|place| lent.remove_entry(place)));
+    }
+
+    /// A loan begins when its errand gets to run, so it is not left to end by itself.
+    pub(crate) fn revoke_old_loans(&self) {
+        let now = self.host.now();
+        self.revoke(self.loans.lent.borrow_mut().extract_if(.., |_, (_, until)| *until <= now));
+    }
+
+    pub(crate) fn revoke_inherited_loans(&self, vnodes: Vec<Vnode>) {
+        self.loans.is_revoking_inherited.set(true);
+        let vfs = self.shared();
+        self.host.spawn(async move {
+            vfs.kernel.expire_names(vnodes).await;
+            vfs.loans.is_revoking_inherited.set(false);
+            vfs.loans.changed.notify();
+        });
+    }
+
+    fn revoke(&self, loans: impl IntoIterator<Item = (Place, (Vnode, Instant))>) {
+        let (dirs, vnodes): (Vec<_>, Vec<_>) =
+            loans.into_iter().map(|(place, (vnode, _))| (place.dir, vnode)).unzip();
+        if dirs.is_empty() {
+            return;
+        }
+        self.host.charge(Work::Items(dirs.len()));
+        for &dir in &dirs {
+            self.gates.shut(dir..=dir);
+            *self.loans.revoking.borrow_mut().entry(dir).or_default() += 1;
+        }
+        let vfs = self.shared();
+        self.host.spawn(async move {
+            let Loans { in_transit, revoking, changed, .. } = &vfs.loans;
+            // An errand that takes longer has thrown its answer away, and waits for the lock of somebody at this gate.
+            let have_arrived = || !vnodes.iter().any(|vnode| in_transit.borrow().contains(vnode));
+            let _ = vfs.host.timeout(2 * PATIENCE, changed.wait_until(have_arrived)).await;
+            vfs.kernel.expire_names(vnodes).await;
+            let mut revoking = revoking.borrow_mut();
+            dirs.into_iter().for_each(|dir| *revoking.entry(dir).or_default() -= 1);
+            revoking.retain(|_, count| *count > 0);
+            changed.notify();
+        });
+    }
+}

@@ -1,0 +1,265 @@
+//! The kernel's pages of open files, and the **sweep** that drops them.
+//!
+//! A drop stops at the first page that is locked. An unanswered fill keeps its pages locked, and may be waiting for the
+//! very change that waits for the drop. Those pages hold nothing yet, so a sweep goes round them, and no fill is answered
+//! until it has ended.
+
+use std::cell::{Cell, RefCell};
+use std::collections::{BTreeMap, VecDeque};
+use std::future::poll_fn;
+use std::ops::Range;
+use std::rc::Rc;
+use std::task::Poll;
+use std::time::Duration;
+
+use futures::FutureExt;
+use futures::future::select;
+use larkfs_base::{Ino, Instant};
+use larkfs_host::{Host, Signal};
+
+use crate::ids::Vnode;
+use crate::kernel::{Finished, Kernel};
+
+pub(crate) const PAGE_BYTES: u64 = 4096;
+pub(crate) const WHOLE_FILE: Range<u64> = 0..u64::MAX;
+/// A thread that others have waited for so long is taken to be stuck, or to lack a core.
+pub(crate) const STUCK_AFTER: Duration = Duration::from_millis(20);
+/// How long a reader is given to finish with a padded page that was taken from it.
+const GRACE: Duration = Duration::from_millis(100);
+const FILLERS_MAX: usize = 64;
+
+/// The pages of one open vnode.
+pub(crate) struct FilePages {
+    host: Host,
+    kernel: Rc<dyn Kernel>,
+    vnode: Vnode,
+    handles: Cell<usize>,
+    locked: RefCell<Vec<Rc<Request>>>,
+    sweeps: Cell<usize>,
+    /// Where a short fill has left zeroes.
+    padded_at: Cell<Option<u64>>,
+    /// Until then a reader may hold such a page, and would take the zeroes for data if the size rose.
+    padding_held_until: Cell<Instant>,
+    /// The latest callers of one-page fills. Such a page stays locked until its caller runs.
+    fillers: RefCell<VecDeque<u32>>,
+    changed: Signal,
+}
+
+struct Request {
+    bytes: Range<u64>,
+    /// Until then a sweep waits for its answer.
+    served_until: Cell<Option<Instant>>,
+}
+
+/// An unanswered request that keeps some pages locked.
+pub(crate) struct Locked(Rc<FilePages>, Rc<Request>);
+
+impl Locked {
+    /// Has sweeps wait for the answer, for at most `patience`. False if one is under way.
+    pub fn begin_serving(&self, patience: Duration) -> bool {
+        self.1.served_until.set((!self.0.is_being_swept()).then(|| self.0.host.now() + patience));
+        self.is_served()
+    }
+
+    /// False once a sweep has gone round these pages.
+    pub fn is_served(&self) -> bool {
+        self.1.served_until.get().is_some()
+    }
+
+    pub fn end_serving(&self) {
+        self.1.served_until.set(None);
+        self.0.changed.notify();
+    }
+}
+
+impl Drop for Locked {
+    fn drop(&mut self) {
+        self.0.locked.borrow_mut().retain(|it| !Rc::ptr_eq(it, &self.1));
+        self.0.changed.notify();
+    }
+}
+
+impl FilePages {
+    pub fn vnode(&self) -> Vnode {
+        self.vnode
+    }
+
+    /// Sweeps go round the pages that overlap `bytes`, until the result is dropped.
+    pub fn lock(self: &Rc<Self>, bytes: Range<u64>) -> Locked {
+        let bytes = bytes.start - bytes.start % PAGE_BYTES..bytes.end.next_multiple_of(PAGE_BYTES);
+        let request = Rc::new(Request { bytes, served_until: Cell::new(None) });
+        self.locked.borrow_mut().push(request.clone());
+        self.changed.notify();
+        Locked(self.clone(), request)
+    }
+
+    /// Whether a request that is waiting for a token has locked a page at or after `offset`.
+    pub fn has_waiting_request_from(&self, offset: u64) -> bool {
+        self.locked.borrow().iter().any(|it| it.bytes.end > offset && it.served_until.get().is_none())
+    }
+
+    /// A fill of `asked` is about to be answered with the bytes up to `end`.
+    pub fn note_fill(&self, thread: u32, asked: Range<u64>, end: u64) {
+        if end < asked.end {
+            self.note_padding(end);
+        }
+        let mut fillers = self.fillers.borrow_mut();
+        if asked.end - asked.start <= PAGE_BYTES && !fillers.contains(&thread) {
+            fillers.truncate(FILLERS_MAX - 1);
+            fillers.push_front(thread);
+        }
+    }
+
+    pub fn note_padding(&self, from: u64) {
+        self.padded_at.update(|at| Some(at.map_or(from, |at| at.min(from))));
+    }
+
+    /// The kernel has removed the last page, whether or not anybody held it.
+    pub fn note_removal(&self) {
+        if self.padded_at.get().is_some() {
+            self.padding_held_until.set(self.host.now() + GRACE);
+        }
+    }
+
+    /// Waits until the size can rise without showing anybody padding.
+    pub async fn ready_to_grow(&self) {
+        self.swept().await;
+        if self.host.now() < self.padding_held_until.get() {
+            self.host.meters().add("mount_growths_delayed", 1);
+            drop(self.hurry_fillers());
+            self.host.sleep_until(self.padding_held_until.get()).await;
+        }
+    }
+
+    pub fn is_being_swept(&self) -> bool {
+        self.sweeps.get() > 0
+    }
+
+    pub async fn swept(&self) {
+        self.changed.wait_until(|| !self.is_being_swept()).await
+    }
+
+    /// Drops the pages that overlap `bytes`. No fill begins to be served from this call on, until the result has ended.
+    pub fn sweep(self: &Rc<Self>, bytes: Range<u64>) -> impl Future<Output = ()> + use<> {
+        self.sweeps.update(|sweeps| sweeps + 1);
+        let pages = scopeguard::guard(self.clone(), |pages| {
+            pages.sweeps.update(|sweeps| sweeps - 1);
+            pages.changed.notify();
+        });
+        async move {
+            pages.await_answers().await;
+            let padded_at = pages.padded_at.get().filter(|&at| bytes.start <= at && bytes.end == u64::MAX);
+            if let Some(at) = padded_at
+                && pages.evict(at).await
+            {
+                pages.padded_at.set(None);
+            }
+            pages.drop_round_requests(bytes).await;
+            if padded_at.is_some() {
+                pages.note_removal();
+                pages.padded_at.set(None);
+            }
+        }
+    }
+
+    async fn await_answers(&self) {
+        let latest = || self.locked.borrow().iter().filter_map(|it| it.served_until.get()).max();
+        while let Some(until) = latest()
+            && self.host.until(until, self.changed.notified()).await.is_ok()
+        {}
+        self.locked.borrow().iter().for_each(|it| it.served_until.set(None));
+    }
+
+    /// Returns whether nobody holds the padded page, which is so if the kernel will evict it.
+    async fn evict(&self, padded_at: u64) -> bool {
+        let evict = async || {
+            self.host.timeout(STUCK_AFTER, self.kernel.evict(self.vnode, padded_at)).await == Ok(true)
+        };
+        evict().await || evict().await
+    }
+
+    /// A drop that has met a request's page is left behind. It ends when that has been answered.
+    async fn drop_round_requests(self: &Rc<Self>, bytes: Range<u64>) {
+        let mut pieces: Vec<(Range<u64>, Option<Finished>)> = vec![(bytes, None)];
+        let mut hurry_at = self.host.now() + STUCK_AFTER;
+        while !pieces.is_empty() {
+            for Request { bytes: locked, .. } in self.locked.borrow().iter().map(|it| &**it) {
+                let overlaps = |piece: &Range<u64>| piece.start < locked.end && locked.start < piece.end;
+                for (piece, drop) in Vec::from_iter(pieces.extract_if(.., |(piece, _)| overlaps(piece))) {
+                    if let Some(left_behind) = drop.filter(|_| piece.end == u64::MAX) {
+                        let pages = self.clone();
+                        self.host.spawn(left_behind.map(move |()| pages.note_removal()));
+                    }
+                    let rest = [piece.start..locked.start, locked.end..piece.end];
+                    pieces.extend(rest.into_iter().filter(|it| !it.is_empty()).map(|it| (it, None)));
+                }
+            }
+            let dropped = poll_fn(|context| {
+                pieces.retain_mut(|(piece, drop)| {
+                    let drop = drop.get_or_insert_with(|| self.kernel.drop_pages(self.vnode, piece.clone()));
+                    drop.poll_unpin(context).is_pending()
+                });
+                if pieces.is_empty() { Poll::Ready(()) } else { Poll::Pending }
+            });
+            if self.host.until(hurry_at, select(dropped, self.changed.notified())).await.is_err() {
+                self.hurry_fillers().await;
+                hurry_at = self.host.now() + STUCK_AFTER;
+            }
+        }
+    }
+
+    fn hurry_fillers(&self) -> Finished {
+        self.kernel.hurry(self.fillers.borrow().iter().copied().collect())
+    }
+}
+
+/// The vnodes of files that are open.
+pub(crate) struct Pages {
+    host: Host,
+    kernel: Rc<dyn Kernel>,
+    open: RefCell<BTreeMap<Vnode, Rc<FilePages>>>,
+}
+
+impl Pages {
+    pub fn new(host: &Host, kernel: Rc<dyn Kernel>) -> Pages {
+        Pages { host: host.clone(), kernel, open: RefCell::default() }
+    }
+
+    pub fn of(&self, vnode: Vnode) -> Option<Rc<FilePages>> {
+        self.open.borrow().get(&vnode).cloned()
+    }
+
+    pub fn all_of(&self, ino: Ino) -> Vec<Rc<FilePages>> {
+        self.open.borrow().range(Vnode::all_of(ino)).map(|(_, pages)| pages.clone()).collect()
+    }
+
+    pub fn add_handle(&self, vnode: Vnode) -> Rc<FilePages> {
+        let first = || {
+            let (handles, locked, sweeps, padded_at, padding_held_until, fillers, changed) =
+                Default::default();
+            let (host, kernel) = (self.host.clone(), self.kernel.clone());
+            FilePages {
+                host,
+                kernel,
+                vnode,
+                handles,
+                locked,
+                sweeps,
+                padded_at,
+                padding_held_until,
+                fillers,
+                changed,
+            }
+        };
+        let pages = self.open.borrow_mut().entry(vnode).or_insert_with(|| Rc::new(first())).clone();
+        pages.handles.update(|handles| handles + 1);
+        pages
+    }
+
+    pub fn remove_handle(&self, vnode: Vnode) {
+        let pages = self.of(vnode).expect("it has a handle");
+        if pages.handles.replace(pages.handles.get() - 1) == 1 {
+            self.open.borrow_mut().remove(&vnode);
+        }
+    }
+}

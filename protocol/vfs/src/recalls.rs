@@ -1,0 +1,100 @@
+//! What the kernel must forget or learn when the client loses a token.
+//!
+//! Shutting a gate never waits, so a recall of attributes or names is answered at once. Whatever else is stale behind that
+//! gate is put right before it is opened again.
+
+use std::cell::OnceCell;
+use std::rc::{Rc, Weak};
+
+use futures::FutureExt;
+use futures::future::join_all;
+use larkfs_base::{Ino, ShardId};
+use larkfs_fs::{Forgetting, Name};
+use larkfs_meta::Token;
+
+use crate::ids::Vnode;
+use crate::pages::WHOLE_FILE;
+use crate::settling::PATIENCE;
+use crate::vfs::Vfs;
+use crate::vnodes::Place;
+
+/// It is empty until the client has started, when the kernel has nothing of that client's yet.
+#[derive(Default)]
+pub(crate) struct Recalls(pub OnceCell<Weak<Vfs>>);
+
+impl Recalls {
+    fn vfs(&self) -> Option<Rc<Vfs>> {
+        self.0.get()?.upgrade()
+    }
+
+    /// Another machine waits for this work, but not for long, since the work may be waiting for that machine.
+    fn briefly<F: Future<Output = ()> + 'static>(
+        &self,
+        ino: Ino,
+        work: impl FnOnce(Rc<Vfs>, Vnode) -> F,
+    ) -> Forgetting {
+        let work = self.vfs().and_then(|vfs| {
+            let vnode = vfs.vnodes.current(ino)?;
+            Some((vfs.host.clone(), vfs.detach(work(vfs.clone(), vnode))))
+        });
+        Box::pin(async {
+            if let Some((host, work)) = work {
+                let _goes_on_by_itself = host.timeout(PATIENCE, work).await;
+            }
+        })
+    }
+
+    fn settle(&self, ino: Ino) -> Forgetting {
+        self.briefly(ino, async |vfs, vnode| vfs.settle_unasked(vnode).await)
+    }
+}
+
+impl larkfs_fs::Kernel for Recalls {
+    fn expire(&self, token: &Token) {
+        let Some(vfs) = self.vfs() else { return };
+        match token {
+            Token::Inode(ino) => vfs.gates.shut(Vnode::all_of(*ino)),
+            Token::Name(dir, name) => {
+                vfs.revoke_loan(&Place { dir: Vnode::new(*dir, 0), name: name.clone() })
+            }
+            Token::Listing(dir) => vfs.revoke_loans_in(Vnode::all_of(*dir)),
+            _ => {}
+        }
+    }
+
+    fn expire_shard(&self, shard: ShardId) {
+        if let Some(vfs) = self.vfs() {
+            vfs.gates.shut(Vnode::all_in(shard));
+            vfs.revoke_loans_in(Vnode::all_in(shard));
+        }
+    }
+
+    fn drop_pages(&self, ino: Ino) -> Forgetting {
+        self.expire(&Token::Inode(ino));
+        let open = self.vfs().map(|vfs| vfs.pages.all_of(ino)).unwrap_or_default();
+        join_all(open.iter().map(|pages| pages.sweep(WHOLE_FILE))).map(drop).boxed_local()
+    }
+
+    fn grow(&self, ino: Ino, _: u64) -> Forgetting {
+        self.settle(ino)
+    }
+
+    fn shrink(&self, ino: Ino, _: u64) -> Forgetting {
+        self.settle(ino)
+    }
+
+    fn renew_owner(&self, ino: Ino) -> Forgetting {
+        self.settle(ino)
+    }
+
+    fn relocate(&self, dir: Ino, moved_to: Option<(Ino, Name)>) -> Forgetting {
+        self.briefly(dir, async |vfs, dir| {
+            vfs.follow(dir, moved_to.map(|(_, name)| name));
+            vfs.moves.followed(dir).await
+        })
+    }
+
+    fn keeps_removed(&self, dir: Ino) -> bool {
+        self.vfs().is_some_and(|vfs| vfs.is_directory(Vnode::new(dir, 0)))
+    }
+}

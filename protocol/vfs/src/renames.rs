@@ -1,0 +1,97 @@
+//! What the kernel concludes from the lookups before a `rename` or `rmdir`, which other machines can make false.
+//!
+//! If both names of a `rename` lead to one vnode, Linux reports success without asking. That happens if another machine
+//! makes the same move between the two lookups. So such a lookup is given a **double**: another vnode for the same inode.
+//!
+//! Linux also marks as dead the directory that it has found under a name which is then removed or replaced: the
+//! **victim**. So the manager is told which directory that is.
+
+use std::cell::RefCell;
+use std::collections::BTreeMap;
+
+use larkfs_base::Ino;
+use larkfs_fs::{Attr, Kind};
+
+use crate::ids::Vnode;
+use crate::kernel::SystemCall;
+use crate::types::Origin;
+use crate::vfs::Vfs;
+use crate::vnodes::Place;
+
+const THREADS_MAX: usize = 4096;
+
+/// One lookup, with the vnode that it gave and that one's [`Attr::rights_version`].
+#[derive(Clone)]
+pub(crate) struct Found {
+    pub place: Place,
+    pub given: Option<(Vnode, u64)>,
+}
+
+/// The last two lookups of each thread that has lately made any, the later first.
+#[derive(Default)]
+pub(crate) struct LastLookups {
+    generations: RefCell<[BTreeMap<u32, [Found; 2]>; 2]>,
+}
+
+impl LastLookups {
+    pub fn note(&self, thread: u32, found: Found) {
+        let [young, old] = &mut *self.generations.borrow_mut();
+        let earlier =
+            young.remove(&thread).or_else(|| old.remove(&thread)).map_or(found.clone(), |[last, _]| last);
+        if young.len() >= THREADS_MAX {
+            *old = std::mem::take(young);
+        }
+        young.insert(thread, [found, earlier]);
+    }
+
+    pub fn of(&self, thread: u32) -> Option<[Found; 2]> {
+        self.generations.borrow().iter().find_map(|it| it.get(&thread)).cloned()
+    }
+}
+
+impl Vfs {
+    /// For a lookup that has found, at this place, an inode which the kernel has as `vnode`.
+    pub(crate) async fn needs_double(
+        &self,
+        origin: Origin,
+        place: &Place,
+        vnode: Vnode,
+        attr: &Attr,
+    ) -> bool {
+        let (last_place, former_loan) =
+            self.vnodes.with(vnode, |it| (it.place().cloned(), it.former_loan.clone()));
+        if attr.kind == Kind::Directory {
+            // Nor can the kernel move a directory from inside a `rename`, whose locks are in the way.
+            return last_place.as_ref() != Some(place)
+                && self.kernel.system_call(origin).await == SystemCall::Rename;
+        }
+        let just_found = self.last_lookups.of(origin.thread).map(|[last, _]| last);
+        let just_found = just_found.filter(|last| last.given.is_some_and(|(given, _)| given == vnode));
+        for other in [just_found.map(|it| it.place), former_loan.map(|it| *it)].into_iter().flatten() {
+            let is_true = async || {
+                let found = self.client.lookup(other.dir.ino(), other.name.as_bytes()).await;
+                matches!(found, Ok(Some(now)) if (now.ino, now.names_version) == (attr.ino, attr.names_version))
+            };
+            if other != *place && !(attr.nlink > 1 && is_true().await) {
+                return matches!(
+                    self.kernel.system_call(origin).await,
+                    SystemCall::Rename | SystemCall::Unknown
+                );
+            }
+        }
+        false
+    }
+
+    /// The vnode that the caller's system call has found at this place.
+    pub(crate) fn found_by(&self, origin: Origin, place: &Place) -> Option<Vnode> {
+        let own = self.last_lookups.of(origin.thread).into_iter().flatten().find(|it| it.place == *place);
+        match own.filter(|_| !self.loans.is_lent(place)) {
+            Some(found) => found.given.map(|(vnode, _)| vnode),
+            None => self.vnodes.occupant(place),
+        }
+    }
+
+    pub(crate) fn victim(&self, found: Option<Vnode>) -> Option<Ino> {
+        found.filter(|&vnode| self.is_directory(vnode)).map(Vnode::ino)
+    }
+}

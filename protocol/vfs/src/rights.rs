@@ -1,0 +1,112 @@
+//! Telling a manager who has asked for a change, so that it can check the right to it as it commits.
+//!
+//! A caller that `/proc` does not show has unknown groups. The kernel knows them, and has allowed the call, but by which
+//! mode and ACL? It holds a directory's lock from the check to the answer, so the check is later than the previous request
+//! that held that lock. If the rights have changed since then, the manager says `ESTALE`, and the kernel checks again.
+
+use larkfs_fs::{ACCESS_ACL, Attr, Caller, Client, Kind, Refusal, Revocation};
+
+use crate::error::{Error, Result};
+use crate::ids::Vnode;
+use crate::types::{AccessMode, OpenFlags, Origin};
+use crate::vfs::Vfs;
+
+pub(crate) const STICKY: u16 = 0o1000;
+const READ: u16 = 0o4;
+const WRITE: u16 = 0o2;
+
+/// Whether the file is a setuid or setgid program.
+pub(crate) fn has_set_ids(attr: &Attr) -> bool {
+    attr.kind != Kind::Directory && Revocation::Everything.apply_to(attr.mode) != attr.mode
+}
+
+impl Vfs {
+    /// The client through which a change must go. The arguments are those of [`Vfs::identify`].
+    pub(crate) async fn client_for(
+        &self,
+        origin: Origin,
+        dirs: &[Vnode],
+        subject: Option<Vnode>,
+    ) -> Result<Client> {
+        Ok(self.client.on_behalf_of(self.identify(origin, dirs, subject).await?))
+    }
+
+    /// For a change to the names in `dirs`, and to the inode `subject`.
+    pub(crate) async fn identify(
+        &self,
+        origin: Origin,
+        dirs: &[Vnode],
+        subject: Option<Vnode>,
+    ) -> Result<Caller> {
+        if origin.errand.is_some() {
+            return Err(Refusal::NotPermitted.into());
+        }
+        let mut caller = self.kernel.caller(origin);
+        if !caller.is_hidden {
+            return Ok(caller);
+        }
+        for &dir in dirs {
+            let present = self.client.peek(dir.ino()).await?.rights_version;
+            let earlier =
+                self.vnodes.with(dir, |known| std::mem::replace(&mut known.rights_when_locked, present));
+            caller.judged_by.push((dir.ino(), earlier));
+        }
+        // The kernel checks the subject either just before its request, or else under no lock. A local disk then honours
+        // that check however old it is, too.
+        if let Some(ino) = subject.map(Vnode::ino) {
+            caller.judged_by.push((ino, self.client.peek(ino).await?.rights_version));
+        }
+        // It judges a removal from a sticky directory by the inodes that the thread has just found.
+        let found = self.last_lookups.of(origin.thread).filter(|_| !caller.permitted.is_empty());
+        let found = found.into_iter().flatten().filter_map(|it| it.given);
+        caller.judged_by.extend(found.map(|(vnode, version)| (vnode.ino(), version)));
+        Ok(caller)
+    }
+
+    /// For `open` with `O_CREAT`, when another machine has just made the file. The kernel checks no right to a file that it
+    /// thinks it has made. This fails wherever the kernel would refuse, and with `ESTALE` where only the kernel can tell.
+    pub(crate) async fn check_open(
+        &self,
+        origin: Origin,
+        dir: Vnode,
+        file: &Attr,
+        flags: OpenFlags,
+    ) -> Result<()> {
+        let caller = match self.kernel.caller(origin) {
+            Caller { is_hidden: true, uid, .. } => {
+                Caller { uid, groups: vec![origin.gid], is_hidden: true, ..Caller::default() }
+            }
+            seen => seen,
+        };
+        let wanted = match flags.access {
+            AccessMode::ReadOnly if !flags.truncate => READ,
+            AccessMode::WriteOnly => WRITE,
+            _ => READ | WRITE,
+        };
+        let acl = match self.client.getxattr(file.ino, ACCESS_ACL).await {
+            Err(larkfs_fs::Error::Refused(Refusal::NoXattr)) => None,
+            acl => Some(acl?),
+        };
+        // A hidden caller may be in a group that has fewer rights than everybody else.
+        let is_plain =
+            !caller.is_hidden || caller.uid == file.uid || acl.is_none() && file.mode >> 3 & wanted == wanted;
+        if file.kind != Kind::File
+            || has_set_ids(file)
+            || !is_plain
+            || flags.no_atime && !caller.acts_as_owner(file)
+        {
+            return Err(Error::STALE);
+        }
+        let dir = self.client.peek(dir.ino()).await?;
+        let is_a_strangers = dir.mode & STICKY != 0 && file.uid != caller.uid && file.uid != dir.uid;
+        if is_a_strangers && dir.mode & self.kernel.protections().directory_bits != 0 {
+            return Err(Refusal::Denied.into());
+        }
+        match caller.has_access(file, || acl, wanted) {
+            Ok(true) => Ok(()),
+            // Otherwise it may have a capability that the node does not count.
+            Ok(false) if wanted != READ && !caller.is_hidden => Err(Refusal::Denied.into()),
+            Ok(false) | Err(_) => Err(Error::STALE),
+        }
+    }
+}

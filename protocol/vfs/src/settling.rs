@@ -1,0 +1,303 @@
+//! Making the kernel's copy of a size, a mode and an owner right, before a program is answered.
+//!
+//! The kernel throws an answer away if a notice or another answer has overtaken it, and the program then goes on with
+//! what the kernel had. Mappings and `sendfile` never ask at all. So no program's answer is relied on. A vnode is
+//! **settled** once one of the node's own threads has changed the copy, and has seen that it is right.
+
+use std::cell::RefCell;
+use std::collections::{BTreeMap, BTreeSet};
+use std::ops::RangeInclusive;
+use std::time::Duration;
+
+use futures::FutureExt;
+use larkfs_fs::{Attr, Kind};
+use larkfs_host::Signal;
+
+use crate::errands::Errand;
+use crate::error::{Error, Result};
+use crate::ids::{ErrandId, Vnode};
+use crate::kernel::{Finished, KernelCopy};
+use crate::pages::{FilePages, STUCK_AFTER};
+use crate::types::AttrReply;
+use crate::vfs::Vfs;
+use crate::vnodes::{Known, rights_of};
+
+/// The longest that one step may keep another machine waiting.
+pub(crate) const PATIENCE: Duration = Duration::from_millis(250);
+/// A thread that has changed the copy may go on to wait for a page, so the copy is looked at this often.
+const PEEK_INTERVAL: Duration = Duration::from_millis(1);
+
+#[derive(Default)]
+pub(crate) struct Settling {
+    under_way: RefCell<BTreeSet<Vnode>>,
+    /// A **cut** is an errand that has lowered a size to this, and may yet clear the rest of that page.
+    cuts: RefCell<BTreeMap<Vnode, (ErrandId, u64)>>,
+    showing_times: RefCell<BTreeSet<Vnode>>,
+    changed: Signal,
+}
+
+impl Settling {
+    /// The size of a cut that does not end by itself, and so is waiting for a fill.
+    pub async fn stuck_cut(&self, vfs: &Vfs, vnode: Vnode) -> Option<u64> {
+        let cut = || self.cuts.borrow().get(&vnode).map(|&(_, size)| size);
+        let _ = vfs.host.timeout(STUCK_AFTER, self.changed.wait_until(|| cut().is_none())).await;
+        cut()
+    }
+}
+
+impl Vfs {
+    /// Whether the kernel's copy is as new as `attr`. A closed file's size does not count, since nothing goes by it.
+    pub(crate) fn is_settled(&self, vnode: Vnode, attr: &Attr) -> bool {
+        let is_right = |known: &mut Known| {
+            let has_size = || known.sizes == (attr.size..=attr.size) || self.pages.of(vnode).is_none();
+            attr.version < known.version || known.rights == Some(rights_of(attr)) && has_size()
+        };
+        self.vnodes.get(vnode, is_right).unwrap_or(false)
+    }
+
+    /// Returns false if that cannot be done at present: the kernel is resizing the file itself, or a fill that waits for its
+    /// token is in the way. Such a fill settles the vnode before it is answered.
+    pub(crate) async fn settle(&self, vnode: Vnode, attr: &Attr) -> bool {
+        if self.is_settled(vnode, attr) {
+            return true;
+        }
+        let (vfs, attr) = (self.shared(), *attr);
+        self.detach(async move {
+            let Settling { under_way, changed, .. } = &vfs.settling;
+            let (errand, _given_up) = vfs.errands.begin(Errand::Refresh(vnode, Box::new(attr)));
+            changed.wait_until(|| under_way.borrow_mut().insert(vnode)).await;
+            let is_settled = vfs.is_settled(vnode, &attr) || vfs.install(errand, vnode, &attr).await;
+            under_way.borrow_mut().remove(&vnode);
+            changed.notify();
+            is_settled
+        })
+        .await
+    }
+
+    /// Settles a vnode to its present attributes, for the sake of calls that would not ask.
+    pub(crate) async fn settle_unasked(&self, vnode: Vnode) {
+        if let Ok(attr) = self.client.peek(vnode.ino()).await {
+            self.settle(vnode, &attr).await;
+        }
+    }
+
+    async fn install(&self, errand: ErrandId, vnode: Vnode, attr: &Attr) -> bool {
+        self.host.meters().add("mount_settlings", 1);
+        if self.vnodes.with(vnode, |known| std::mem::take(&mut known.is_imposed)) {
+            // That answer would undo this. Its caller has the inode's lock, but so may somebody who is waiting for this.
+            let mut passed = self.kernel.touch(ErrandId::OTHER, vnode);
+            if self.host.timeout(STUCK_AFTER, &mut passed).await.is_err() {
+                self.settle_afresh_after(vnode, passed);
+            }
+        }
+        if let Some(pages) = self.pages.of(vnode) {
+            let sizes = self.find_size(vnode).await;
+            if *sizes.start() < attr.size && !self.raise(&pages, attr.size).await {
+                return false;
+            }
+            if *sizes.end() > attr.size && pages.has_waiting_request_from(attr.size) {
+                return false;
+            }
+        }
+        let is_settled = self.is_settled(vnode, attr) || self.refresh(errand, vnode, attr).await;
+        self.vnodes
+            .get(vnode, |known| known.version = known.version.max(if is_settled { attr.version } else { 0 }));
+        is_settled
+    }
+
+    /// Narrows the sizes that the kernel may have to one, if it can.
+    async fn find_size(&self, vnode: Vnode) -> RangeInclusive<u64> {
+        let sizes = self.kernel_sizes(vnode);
+        if sizes.start() != sizes.end()
+            && self.kernel.expire(vnode)
+            && let Some(KernelCopy { size, .. }) = self.kernel.peek(vnode).await
+            && self.kernel_sizes(vnode) == sizes
+        {
+            // The kernel may have yet to take in a write's answer.
+            let size = size.max(*sizes.start());
+            self.vnodes.get(vnode, |known| known.sizes = size..=size);
+        }
+        self.kernel_sizes(vnode)
+    }
+
+    async fn raise(&self, pages: &FilePages, size: u64) -> bool {
+        let vnode = pages.vnode();
+        if self.settling.stuck_cut(self, vnode).await.is_some() {
+            return false;
+        }
+        pages.ready_to_grow().await;
+        // A program here may have truncated the file meanwhile.
+        if self.client.size(vnode.ino()).is_some_and(|present| present < size) {
+            return false;
+        }
+        self.note_growth(vnode, size);
+        let raised = self.kernel.raise_size(vnode, size).map(|()| None);
+        self.watch(vnode, raised, |copy| copy.size >= size).await;
+        true
+    }
+
+    async fn refresh(&self, errand: ErrandId, vnode: Vnode, attr: &Attr) -> bool {
+        if !self.kernel.abilities().runs_errands {
+            // Then the program's own answer has to do.
+            self.vnodes
+                .get(vnode, |it| (it.rights, it.sizes) = (Some(rights_of(attr)), attr.size..=attr.size));
+            return true;
+        }
+        let sizes = self.kernel_sizes(vnode);
+        let refreshed = self.kernel.refresh(errand, vnode).shared();
+        if *sizes.end() > attr.size && self.pages.of(vnode).is_some() {
+            self.begin_cut(vnode, (errand, attr.size), refreshed.clone().map(drop));
+        }
+        let wanted = KernelCopy { size: attr.size, mode: attr.mode, uid: attr.uid, gid: attr.gid };
+        let Some(copy) = self.watch(vnode, refreshed, |copy| copy == wanted).await else {
+            // The kernel has forgotten it, or has yet to take in the answer that makes it.
+            self.vnodes.get(vnode, |known| known.rights = None);
+            return true;
+        };
+        self.vnodes.get(vnode, |known| {
+            known.rights = Some((copy.mode, copy.uid, copy.gid));
+            if known.sizes == sizes && copy == wanted {
+                (known.sizes, known.mtime) = (copy.size..=copy.size, Some(attr.mtime));
+            }
+        });
+        copy == wanted
+    }
+
+    fn begin_cut(&self, vnode: Vnode, cut: (ErrandId, u64), end: impl Future<Output = ()> + 'static) {
+        self.settling.cuts.borrow_mut().insert(vnode, cut);
+        let vfs = self.shared();
+        self.host.spawn(async move {
+            let began = vfs.host.now();
+            end.await;
+            vfs.settling.cuts.borrow_mut().retain(|_, it| *it != cut);
+            vfs.settling.changed.notify();
+            if let Some(pages) = vfs.pages.of(vnode) {
+                pages.note_removal();
+                if vfs.host.now() - began >= STUCK_AFTER {
+                    vfs.settle_unasked(vnode).await;
+                }
+            }
+        });
+    }
+
+    /// Waits for a call to end, or for the kernel's copy to be right.
+    async fn watch(
+        &self,
+        vnode: Vnode,
+        mut call: impl Future<Output = Option<KernelCopy>> + Unpin,
+        is_right: impl Fn(KernelCopy) -> bool,
+    ) -> Option<KernelCopy> {
+        let give_up_at = self.host.now() + PATIENCE;
+        loop {
+            if let Ok(copy) = self.host.timeout(PEEK_INTERVAL, &mut call).await {
+                return copy;
+            }
+            let copy = self.kernel.peek(vnode).await?;
+            if is_right(copy) || self.host.now() >= give_up_at {
+                return Some(copy);
+            }
+        }
+    }
+
+    /// For a call that leaves the kernel's copy wrong, and has the inode's lock until it has done so.
+    pub(crate) fn settle_after_lock(&self, vnode: Vnode) {
+        self.settle_afresh_after(vnode, self.kernel.touch(ErrandId::OTHER, vnode));
+    }
+
+    fn settle_afresh_after(&self, vnode: Vnode, wait: Finished) {
+        let vfs = self.shared();
+        self.host.spawn(async move {
+            wait.await;
+            if vfs.vnodes.get(vnode, |known| (known.rights, known.sizes) = (None, 0..=u64::MAX)).is_some() {
+                vfs.settle_unasked(vnode).await;
+            }
+        });
+    }
+
+    /// Returns what to [impose](Vfs::impose) after a change that has left the size alone, and has returned `attr`.
+    pub(crate) async fn prepare_to_impose(&self, vnode: Vnode, mut attr: Attr) -> Attr {
+        while self.pages.of(vnode).is_some() && self.kernel_sizes(vnode) != (attr.size..=attr.size) {
+            let Ok(present) = self.client.peek(vnode.ino()).await else { break };
+            attr = present;
+            if !self.settle(vnode, &attr).await || self.kernel_sizes(vnode) != (attr.size..=attr.size) {
+                self.host.sleep(PEEK_INTERVAL).await;
+            }
+        }
+        attr
+    }
+
+    /// Prepares the answer to a `GETATTR` or `LOOKUP`. Returns whether the kernel may keep it, and voids it if not.
+    pub(crate) fn show(&self, vnode: Vnode, attr: &Attr) -> bool {
+        let (is_settled, is_open) = (self.is_settled(vnode, attr), self.pages.of(vnode).is_some());
+        let (is_newest, has_new_mtime) =
+            self.vnodes.with(vnode, |known| (attr.version >= known.version, known.mtime != Some(attr.mtime)));
+        // A new mtime in such an answer would make the kernel drop every page.
+        let spares_pages = is_open && has_new_mtime && self.kernel.abilities().runs_errands;
+        if is_settled && is_newest && !spares_pages {
+            self.note_shown(vnode, attr);
+            return true;
+        }
+        self.kernel.expire(vnode);
+        if spares_pages && is_settled && self.client.is_exact(attr) {
+            self.show_times(vnode);
+        }
+        false
+    }
+
+    /// Prepares the answer to a `SETATTR`, `LINK` or `CREATE`, which nothing can void. The vnode should be settled.
+    pub(crate) fn impose(&self, vnode: Vnode, attr: Attr) -> AttrReply {
+        self.errands.give_up_refreshing_below(vnode, u64::MAX);
+        self.note_shown(vnode, &attr);
+        let is_old = self.vnodes.with(vnode, |known| {
+            (known.is_imposed, known.rights, known.sizes) =
+                (true, Some(rights_of(&attr)), attr.size..=attr.size);
+            std::mem::replace(&mut known.version, attr.version) > attr.version
+        });
+        if is_old {
+            let vfs = self.shared();
+            self.host.spawn(async move { vfs.settle_unasked(vnode).await });
+        }
+        AttrReply { attr, timeout: Duration::ZERO }
+    }
+
+    fn note_shown(&self, vnode: Vnode, attr: &Attr) {
+        self.vnodes.with(vnode, |known| {
+            known.sizes = attr.size.min(*known.sizes.start())..=attr.size.max(*known.sizes.end());
+            (known.version, known.mtime) = (known.version.max(attr.version), Some(attr.mtime));
+            known.last_attr = (attr.kind == Kind::Fifo).then(|| Box::new(*attr));
+        })
+    }
+
+    fn show_times(&self, vnode: Vnode) {
+        if self.settling.showing_times.borrow_mut().insert(vnode) {
+            let vfs = self.shared();
+            self.host.spawn(async move {
+                let (errand, _given_up) = vfs.errands.begin(Errand::ShowTimes);
+                vfs.kernel.touch(errand, vnode).await;
+                vfs.settling.showing_times.borrow_mut().remove(&vnode);
+            });
+        }
+    }
+
+    /// The answer to the `SETATTR` of [`Errand::ShowTimes`].
+    pub(crate) fn present_times(&self, vnode: Vnode) -> Result<AttrReply> {
+        match self.client.peek(vnode.ino()).now_or_never() {
+            Some(Ok(attr)) if self.client.is_exact(&attr) && self.is_settled(vnode, &attr) => {
+                Ok(self.impose(vnode, attr))
+            }
+            _ => Err(Error::TryAgain),
+        }
+    }
+
+    /// The kernel's size is one of these.
+    pub(crate) fn kernel_sizes(&self, vnode: Vnode) -> RangeInclusive<u64> {
+        self.vnodes.get(vnode, |known| known.sizes.clone()).unwrap_or(0..=u64::MAX)
+    }
+
+    /// The kernel is about to raise its size to `end`, if that is lower, as it does after a write.
+    pub(crate) fn note_growth(&self, vnode: Vnode, end: u64) {
+        self.errands.give_up_refreshing_below(vnode, end);
+        self.vnodes
+            .get(vnode, |known| known.sizes = end.max(*known.sizes.start())..=end.max(*known.sizes.end()));
+    }
+}

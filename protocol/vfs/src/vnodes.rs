@@ -1,0 +1,253 @@
+//! What the kernel has been told of each vnode.
+//!
+//! The table is only a cache. A restarted node lacks most of it, and entries that are not in use are dropped when it is
+//! full. Of a vnode that the kernel has and the table lacks, the worst is assumed.
+
+use std::cell::{Cell, RefCell};
+use std::collections::BTreeMap;
+use std::ops::RangeInclusive;
+use std::rc::Rc;
+
+use larkfs_base::{Ino, Timestamp};
+use larkfs_fs::{Attr, Kind, Name};
+
+use crate::ids::Vnode;
+use crate::kernel::Kernel;
+
+/// Each takes about 400 bytes.
+const VNODES_MAX: usize = 100_000;
+
+/// A name in a directory.
+#[derive(Debug, Clone, PartialEq, Eq, PartialOrd, Ord)]
+pub(crate) struct Place {
+    pub dir: Vnode,
+    pub name: Name,
+}
+
+impl Place {
+    /// What comes before every other place in these directories, and in later ones.
+    pub fn first_in(dirs: &RangeInclusive<Vnode>) -> Place {
+        Place { dir: *dirs.start(), name: Name::new(&[1]).expect("it is a name") }
+    }
+}
+
+#[derive(Debug, Clone, Copy, PartialEq, Eq)]
+pub(crate) enum Role {
+    /// The one that lookups give.
+    Current,
+    /// Made for one `rename` (see `renames`).
+    Double,
+    /// Its file has been fenced.
+    Retired,
+}
+
+/// The mode, the owner and the group.
+pub(crate) type Rights = (u16, u32, u32);
+
+pub(crate) fn rights_of(attr: &Attr) -> Rights {
+    (attr.mode, attr.uid, attr.gid)
+}
+
+/// What the kernel's pages of a file hold.
+#[derive(Debug, Clone, Copy, PartialEq, Eq)]
+pub(crate) enum Contents {
+    Nothing,
+    Version(u64),
+    Unknown,
+}
+
+pub(crate) struct Known {
+    lookups: u64,
+    /// Orders the entries by their last use.
+    pub used: u64,
+    pub role: Role,
+    pub kind: Option<Kind>,
+
+    /// The latest [`Attr::version`] that has been shown.
+    pub version: u64,
+    /// The kernel's size is one of these.
+    pub sizes: RangeInclusive<u64>,
+    pub rights: Option<Rights>,
+    pub mtime: Option<Timestamp>,
+    /// [`Attr::rights_version`] when a caller that cannot be seen last had this directory's lock.
+    pub rights_when_locked: u64,
+    /// The kernel has been given attributes that it will keep however late it takes them in, and may not have yet.
+    pub is_imposed: bool,
+    /// Of a FIFO. The kernel opens those without asking, so one that is in use can be deleted.
+    pub last_attr: Option<Box<Attr>>,
+    pub contents: Contents,
+
+    /// The name that it was last given under.
+    place: Option<Place>,
+    /// [`Attr::names_version`] at that time.
+    pub names_version: u64,
+    /// Whether the kernel may have other names for it. It never has for a directory.
+    pub has_other_names: bool,
+    /// Another name, which has had a timeout.
+    pub former_loan: Option<Box<Place>>,
+    pub was_lent: bool,
+    /// Lookups of `place` since it was last lent.
+    pub sightings: u8,
+}
+
+impl Known {
+    fn worst(role: Role) -> Known {
+        Known {
+            lookups: 0,
+            used: 0,
+            role,
+            kind: None,
+            version: 0,
+            sizes: 0..=u64::MAX,
+            rights: None,
+            mtime: None,
+            rights_when_locked: 0,
+            is_imposed: false,
+            last_attr: None,
+            contents: Contents::Unknown,
+            place: None,
+            names_version: 0,
+            has_other_names: true,
+            former_loan: None,
+            was_lent: false,
+            sightings: 0,
+        }
+    }
+
+    /// For a vnode that the kernel is about to make from these attributes.
+    fn fresh(role: Role, attr: &Attr) -> Known {
+        Known {
+            version: attr.version,
+            sizes: attr.size..=attr.size,
+            rights: Some(rights_of(attr)),
+            mtime: Some(attr.mtime),
+            rights_when_locked: attr.rights_version,
+            contents: Contents::Nothing,
+            has_other_names: false,
+            ..Known::worst(role)
+        }
+    }
+
+    pub fn place(&self) -> Option<&Place> {
+        self.place.as_ref()
+    }
+}
+
+pub(crate) struct Vnodes {
+    kernel: Rc<dyn Kernel>,
+    known: RefCell<BTreeMap<Vnode, Known>>,
+    occupants: RefCell<BTreeMap<Place, Vnode>>,
+    /// Whether the kernel has no other vnode but the root.
+    is_complete: Cell<bool>,
+    uses: Cell<u64>,
+}
+
+impl Vnodes {
+    pub fn new(kernel: Rc<dyn Kernel>, is_new_connection: bool) -> Vnodes {
+        let (known, occupants, uses) = Default::default();
+        let vnodes = Vnodes { kernel, known, occupants, is_complete: is_new_connection.into(), uses };
+        vnodes.with(Vnode::ROOT, |root| root.kind = Some(Kind::Directory));
+        vnodes
+    }
+
+    /// For a vnode that the kernel has.
+    pub fn with<T>(&self, vnode: Vnode, look: impl FnOnce(&mut Known) -> T) -> T {
+        let mut all = self.known.borrow_mut();
+        let known = all.entry(vnode).or_insert_with(|| Known::worst(Role::Current));
+        known.used = self.uses.replace(self.uses.get() + 1);
+        look(known)
+    }
+
+    /// For one that it may have forgotten.
+    pub fn get<T>(&self, vnode: Vnode, look: impl FnOnce(&mut Known) -> T) -> Option<T> {
+        self.known.borrow_mut().get_mut(&vnode).map(look)
+    }
+
+    /// The vnode that lookups give for an inode, if the kernel has it.
+    pub fn current(&self, ino: Ino) -> Option<Vnode> {
+        let (all, plain) = (self.known.borrow(), Vnode::new(ino, 0));
+        let found = all.range(Vnode::all_of(ino)).find(|(_, known)| known.role == Role::Current);
+        let is_unlisted =
+            || !self.is_complete.get() && !all.contains_key(&plain) && self.kernel.expire(plain);
+        found.map(|(&vnode, _)| vnode).or_else(|| is_unlisted().then_some(plain))
+    }
+
+    /// Counts one lookup of the inode's current vnode, or of a new double. `None` if every alias is in use.
+    pub fn give(&self, attr: &Attr, role: Role) -> Option<Vnode> {
+        let vnode = match self.current(attr.ino).filter(|_| role == Role::Current) {
+            Some(vnode) => vnode,
+            None => {
+                let mut all = self.known.borrow_mut();
+                let mut free = (0..=Vnode::ALIAS_MAX)
+                    .map(|it| Vnode::new(attr.ino, it))
+                    .filter(|it| !all.contains_key(it));
+                let vnode = if role == Role::Current { free.next() } else { free.next_back() }?;
+                all.insert(vnode, Known::fresh(role, attr));
+                vnode
+            }
+        };
+        self.with(vnode, |known| (known.lookups, known.kind) = (known.lookups + 1, Some(attr.kind)));
+        Some(vnode)
+    }
+
+    /// Returns whether no lookup is left.
+    pub fn count_down(&self, vnode: Vnode, lookups: u64) -> bool {
+        let left = self.get(vnode, |known| {
+            known.lookups = known.lookups.saturating_sub(lookups);
+            known.lookups
+        });
+        left == Some(0)
+    }
+
+    pub fn remove(&self, vnode: Vnode) {
+        self.set_place(vnode, None);
+        self.known.borrow_mut().remove(&vnode);
+    }
+
+    pub fn occupant(&self, place: &Place) -> Option<Vnode> {
+        self.occupants.borrow().get(place).copied()
+    }
+
+    pub fn set_place(&self, vnode: Vnode, place: Option<Place>) {
+        let Some(old) = self.get(vnode, |known| std::mem::replace(&mut known.place, place.clone())) else {
+            return;
+        };
+        if let Some(old) = old.filter(|old| self.occupant(old) == Some(vnode)) {
+            self.vacate(&old);
+        }
+        self.occupants.borrow_mut().extend(place.map(|place| (place, vnode)));
+    }
+
+    /// The occupant still counts as last given under this name.
+    pub fn vacate(&self, place: &Place) -> Option<Vnode> {
+        self.occupants.borrow_mut().remove(place)
+    }
+
+    /// The directories that were used last.
+    pub fn recent_directories(&self, limit: usize) -> Vec<Vnode> {
+        let mut dirs = self.by_use(|it| it.kind == Some(Kind::Directory) && it.role == Role::Current);
+        dirs.reverse();
+        dirs.truncate(limit);
+        dirs
+    }
+
+    /// The entries that should be removed, although the kernel has their vnodes.
+    pub fn surplus(&self) -> Vec<Vnode> {
+        if self.known.borrow().len() <= VNODES_MAX {
+            return Vec::new();
+        }
+        self.is_complete.set(false);
+        let mut oldest = self.by_use(|known| known.role == Role::Current);
+        oldest.truncate(oldest.len().saturating_sub(VNODES_MAX * 3 / 4));
+        oldest.retain(|vnode| vnode.alias() == 0);
+        oldest
+    }
+
+    fn by_use(&self, counts: impl Fn(&Known) -> bool) -> Vec<Vnode> {
+        let all = self.known.borrow();
+        let mut chosen =
+            Vec::from_iter(all.iter().filter(|(_, it)| counts(it)).map(|(&vnode, it)| (it.used, vnode)));
+        chosen.sort_unstable_by_key(|&(used, _)| used);
+        chosen.into_iter().map(|(_, vnode)| vnode).collect()
+    }
+}
