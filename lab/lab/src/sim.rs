@@ -68,6 +68,10 @@ pub struct Sim {
     /// Mangle messages, and check only that no node panics
     #[arg(long)]
     fuzz: bool,
+    // It is off for as long as the old mount is the default (journal/new-mount-in-the-simulator.md).
+    /// Run the new mount's client
+    #[arg(long)]
+    new_mount: bool,
     /// Stop once this many seeds have failed
     #[arg(long, default_value_t = 20)]
     failures: usize,
@@ -83,8 +87,13 @@ impl Sim {
     pub fn run(&self) -> Result<()> {
         let seeds = (self.seed..=u64::MAX).filter(|&seed| !self.cramped || Scenario::draw(seed).cramped);
         let scenarios = seeds.take(self.runs).map(|seed| {
-            let drawn =
-                Scenario { fuzzed: self.fuzz, heavy: self.heavy, zones: self.zones, ..Scenario::draw(seed) };
+            let drawn = Scenario {
+                fuzzed: self.fuzz,
+                heavy: self.heavy,
+                new_mount: self.new_mount,
+                zones: self.zones,
+                ..Scenario::draw(seed)
+            };
             let drawn = if self.retire { drawn.with_retirement() } else { drawn };
             let drawn = if self.disaster { drawn.with_disaster() } else { drawn };
             let late = self.stragglers.map(Duration::from_millis);

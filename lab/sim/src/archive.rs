@@ -9,9 +9,10 @@ use std::rc::Rc;
 use std::time::Duration;
 
 use larkfs_base::{Bytes, Ino, KIB, LeaseId};
-use larkfs_client::{Access, Client, Error, Kind, Place, Result};
+use larkfs_fs::{Access, Error, Kind, Place, Result, Saving};
 use larkfs_node::Node;
 
+use crate::client::Client;
 use crate::mount::new_inode;
 use crate::scenario::one_of;
 
@@ -96,7 +97,7 @@ impl Archive {
     }
 
     async fn step(&self, node: &Node, random: &mut fastrand::Rng, now: &dyn Fn() -> Duration) -> Result<()> {
-        let (client, disasters) = (node.client(), self.disasters.get());
+        let (client, disasters) = (Client::of(node), self.disasters.get());
         let dir =
             random.choice(self.directories.borrow().iter().copied().chain([Ino::ROOT]).collect::<Vec<_>>());
         let dir = dir.unwrap_or(Ino::ROOT);
@@ -106,8 +107,8 @@ impl Archive {
         match (random.u8(..10), chosen) {
             (0, _) => {
                 let made = client.make(dir, name.as_bytes(), new_inode(Kind::Directory)).await?;
-                self.note_inode(made.stat.attr.ino);
-                self.directories.borrow_mut().push(made.stat.attr.ino);
+                self.note_inode(made.ino);
+                self.directories.borrow_mut().push(made.ino);
             }
             (1 | 2, Some((ino, file))) => {
                 client.rename(file.dir, file.name.as_bytes(), dir, file.name.as_bytes(), false).await?;
@@ -118,14 +119,15 @@ impl Archive {
                 client.unlink(file.dir, file.name.as_bytes()).await?;
             }
             _ => {
-                let (made, handle) = client.create(dir, name.as_bytes(), new_inode(Kind::File)).await?;
-                let (ino, handle) = (made.stat.attr.ino, scopeguard::guard(handle, |it| client.release(it)));
+                let (made, handle) =
+                    client.create(dir, name.as_bytes(), new_inode(Kind::File), Access::Write).await?;
+                let (ino, handle) = (made.ino, scopeguard::guard(handle, |it| client.release(it)));
                 let file =
                     File { name, dir, len: one_of(random, &SIZES), saved_at: None, may_be_deleted: false };
                 let contents = file.contents(ino);
                 self.note_inode(ino);
                 self.files.borrow_mut().insert(ino, file);
-                client.write(*handle, Place::At(0), contents).await?;
+                client.write(*handle, Place::At(0), contents, Saving::Later).await?;
                 client.fsync(*handle).await?;
                 update(ino, &|file| file.saved_at = Some(now()));
                 let location = node.operator().locate(ino).await.map_err(|_| Error::DataLost)?;

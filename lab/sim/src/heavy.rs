@@ -9,9 +9,10 @@ use std::time::Duration;
 
 use futures::{FutureExt, StreamExt, TryStreamExt, stream};
 use larkfs_base::{Ino, MIB};
-use larkfs_client::{Access, Client, Error, Kind, Lookup, Place, Result, XattrMode};
+use larkfs_fs::{Access, Error, Kind, Place, Result, Saving, XattrMode};
 use larkfs_host::{Host, Task};
 
+use crate::client::Client;
 use crate::mount::new_inode;
 use crate::run::STAGE_LIMIT;
 use crate::scenario::one_of;
@@ -58,13 +59,13 @@ impl HeavyRun {
 
 /// Deletes as much of the heavy user's files as exists.
 pub(crate) async fn delete_files(client: &Client) -> Result<()> {
-    if let Lookup::Found(_) = client.lookup(Ino::ROOT, b"image").await? {
+    if client.lookup(Ino::ROOT, b"image").await?.is_some() {
         client.unlink(Ino::ROOT, b"image").await?;
     }
-    let Lookup::Found(tagged) = client.lookup(Ino::ROOT, b"tagged").await? else { return Ok(()) };
-    let dir = tagged.stat.attr.ino;
+    let Some(tagged) = client.lookup(Ino::ROOT, b"tagged").await? else { return Ok(()) };
+    let dir = tagged.ino;
     for name in (0..LINKS_MAX).map(|number| number.to_string()).chain(["file".into()]) {
-        if let Lookup::Found(_) = client.lookup(dir, name.as_bytes()).await? {
+        if client.lookup(dir, name.as_bytes()).await?.is_some() {
             client.unlink(dir, name.as_bytes()).await?;
         }
     }
@@ -146,11 +147,13 @@ impl HeavyUser {
     }
 
     async fn write_image(&self, client: &Client) -> Result<()> {
-        let (named, file) = client.create(Ino::ROOT, b"image", new_inode(Kind::File)).await?;
+        let (named, file) = client.create(Ino::ROOT, b"image", new_inode(Kind::File), Access::Write).await?;
         scopeguard::defer!(client.release(file));
-        self.image.get_or_init(|| named.stat.attr.ino);
+        self.image.get_or_init(|| named.ino);
         for (fill, count) in self.writes.iter().zip(1..) {
-            client.write(file, Place::At(fill.offset as u64), vec![fill.byte; fill.len].into()).await?;
+            client
+                .write(file, Place::At(fill.offset as u64), vec![fill.byte; fill.len].into(), Saving::Later)
+                .await?;
             if count == self.pieces || count == self.writes.len() {
                 client.fsync(file).await?;
                 self.saved.set(count);
@@ -160,8 +163,8 @@ impl HeavyUser {
     }
 
     async fn fill_directory(&self, client: &Client) -> Result<()> {
-        let dir = client.make(Ino::ROOT, b"tagged", new_inode(Kind::Directory)).await?.stat.attr.ino;
-        let file = client.make(dir, b"file", new_inode(Kind::File)).await?.stat.attr.ino;
+        let dir = client.make(Ino::ROOT, b"tagged", new_inode(Kind::Directory)).await?.ino;
+        let file = client.make(dir, b"file", new_inode(Kind::File)).await?.ino;
         let link = async |number| client.link(file, dir, format!("{number}").as_bytes()).await.map(drop);
         stream::iter(0..self.links).map(Ok).try_for_each_concurrent(CALLS_AT_ONCE, link).await?;
         let (count, width) = (self.xattrs.0, self.xattrs.1 - "user.".len());

@@ -7,11 +7,13 @@ use std::time::Duration;
 
 use larkfs_base::{Bytes, Ino, Timestamp};
 use larkfs_check::{Access, Fault, Grip, Label, LockKind, Mount, Nanos};
-use larkfs_client::{
-    self as client, Allocate, Attr, Client, Error, Handle, Kind, Lock, LockFamily, LockOwner, NewInode,
-    Place, Refusal, Revocation, Seek, SetAttr, XattrMode,
+use larkfs_fs::{
+    self as client, Allocate, Attr, Error, Handle, Kind, Lock, LockFamily, LockOwner, NewInode, Place,
+    Refusal, Saving, Seek, SetAttr, XattrMode,
 };
 use larkfs_host::Host;
+
+use crate::client::Client;
 
 /// Small, so that listings take several calls.
 const ENTRIES_PER_READDIR: usize = 16;
@@ -62,6 +64,7 @@ fn fault(error: Error) -> Fault {
         Error::Refused(refusal) => Fault::Refused(refusal.to_string()),
         Error::NoSpace => Fault::NoSpace,
         Error::LockLost => Fault::LockLost,
+        Error::WritesLost => Fault::Other("the node has dropped writes".into()),
         other => Fault::Other(other.to_string()),
     }
 }
@@ -81,7 +84,7 @@ async fn twice<T>(call: impl AsyncFn() -> client::Result<T>) -> Result<T, Fault>
 
 impl SimulatedMount {
     async fn lookup(&self, dir: Ino, name: &[u8]) -> client::Result<Ino> {
-        self.client.lookup(dir, name).await?.ino().ok_or(NOT_FOUND)
+        self.client.lookup(dir, name).await?.map(|found| found.ino).ok_or(NOT_FOUND)
     }
 
     async fn parent<'a>(&self, path: &'a str) -> client::Result<(Ino, &'a [u8])> {
@@ -99,7 +102,7 @@ impl SimulatedMount {
     }
 
     async fn attr(&self, ino: Ino) -> client::Result<Attr> {
-        Ok(self.client.getattr(ino).await?.attr)
+        self.client.getattr(ino).await
     }
 
     async fn allocate(&self, file: &OpenFile, bytes: Range<u64>, how: Allocate) -> Result<(), Fault> {
@@ -108,17 +111,17 @@ impl SimulatedMount {
 
     async fn open_once(&self, path: &str, access: Access) -> client::Result<(Ino, Handle)> {
         let (dir, name) = self.parent(path).await?;
-        let how = match access {
-            Access::Read => client::Access::Read,
-            Access::Write | Access::WriteThrough | Access::Append => client::Access::Write,
-            Access::Truncate => client::Access::Truncate,
-            Access::Create => {
-                let (named, handle) = self.client.create(dir, name, new_inode(Kind::File)).await?;
-                return Ok((named.stat.attr.ino, handle));
-            }
-        };
+        if access == Access::Create {
+            let (made, handle) =
+                self.client.create(dir, name, new_inode(Kind::File), client::Access::Write).await?;
+            return Ok((made.ino, handle));
+        }
         let ino = self.lookup(dir, name).await?;
-        let handle = self.client.open(ino, how).await?;
+        let handle = match access {
+            Access::Read => self.client.open(ino, client::Access::Read).await?,
+            Access::Truncate => self.client.open_emptied(ino).await?,
+            _ => self.client.open(ino, client::Access::Write).await?,
+        };
         Ok((ino, handle))
     }
 }
@@ -149,12 +152,8 @@ impl Mount for SimulatedMount {
 
     async fn write(&self, file: &OpenFile, offset: u64, bytes: Vec<u8>) -> Result<(), Fault> {
         let place = if file.access == Access::Append { Place::End } else { Place::At(offset) };
-        let (handle, revoke) = (file.handle, Revocation::Capabilities);
-        match file.access == Access::WriteThrough {
-            true => self.client.write_and_save(handle, place, bytes.into(), revoke).await,
-            false => self.client.write_revoking(handle, place, bytes.into(), revoke).await,
-        }
-        .map_err(fault)
+        let saving = if file.access == Access::WriteThrough { Saving::Now } else { Saving::Later };
+        self.client.write(file.handle, place, bytes.into(), saving).await.map_err(fault)
     }
 
     async fn truncate(&self, file: &OpenFile, size: u64) -> Result<(), Fault> {

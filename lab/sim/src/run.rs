@@ -5,7 +5,6 @@ use std::time::Duration;
 
 use larkfs_base::{Ino, NodeId, PARITY_FRAGMENTS};
 use larkfs_check::{Event, History, Promise, Report, check};
-use larkfs_client::Lookup;
 use larkfs_map::Petition;
 use larkfs_node::{DataState, Status, Verdict as Health};
 use larkfs_operator::{Checked, Condition, Place};
@@ -13,6 +12,7 @@ use larkfs_world::DiskImage;
 use larkfs_world::TURN_MAX;
 
 use crate::Scenario;
+use crate::client::Client;
 use crate::disaster::gone;
 use crate::heavy::HeavyRun;
 use crate::nemesis::{Nemesis, lose_power};
@@ -266,8 +266,8 @@ fn read_survivors(studio: &mut Studio) -> Result<(), String> {
     let State::Up { node, .. } = &station.state else { unreachable!("it has a client") };
     let (node, may_ask_again) = (node.clone(), studio.scenario.weather.straggler_delay >= FSCK_PATIENCE);
     let reading = station.computer.spawn(async move {
-        let Lookup::Found(kept) = node.client().lookup(Ino::ROOT, b"kept").await.ok()? else { return None };
-        let (mut lost, mut next) = (Vec::new(), Some(Place { dir: kept.stat.attr.ino, after: None }));
+        let kept = Client::of(&node).lookup(Ino::ROOT, b"kept").await.ok()??;
+        let (mut lost, mut next) = (Vec::new(), Some(Place { dir: kept.ino, after: None }));
         while let Some(place) = next {
             let mut page = node.operator().check(place.clone()).await;
             while may_ask_again && !page.as_ref().is_ok_and(is_conclusive) {
@@ -528,7 +528,7 @@ mod tests {
         // Or the lookup would wait the delay out, before `fsck` began.
         for station in &studio.stations {
             let State::Up { node, .. } = &station.state else { continue };
-            let client = node.client();
+            let client = Client::of(node);
             station.computer.run(async move { client.lookup(Ino::ROOT, b"kept").await.unwrap() });
         }
         for station in &studio.stations {

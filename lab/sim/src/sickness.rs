@@ -1,6 +1,5 @@
 //! The faults of a machine that is sick: it keeps running, or keeps coming back, but cannot do its work.
 
-use std::rc::Rc;
 use std::time::Duration;
 
 use larkfs_check::OutageKind;
@@ -110,8 +109,7 @@ impl Nemesis {
             machine.restart();
             let seeds = studio.stations.iter().map(|station| station.computer.address()).collect();
             let (rpc, config) = (machine.rpc(), studio.config(index, Entry::Join(seeds)));
-            let kernel = Rc::new(larkfs_client::NoKernel);
-            started = Some(machine.spawn(async move { Node::start(&rpc, config, kernel).await }));
+            started = Some(machine.spawn(crate::client::start_node(rpc, config, studio.scenario.new_mount)));
             true
         };
         self.relapses.push((now + span, Box::new(keep_starting)));

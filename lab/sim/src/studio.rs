@@ -7,7 +7,6 @@ use std::time::Duration;
 
 use larkfs_base::Ino;
 use larkfs_check::{Line, Nanos, Outage, OutageKind, Worker};
-use larkfs_client::{Lookup, NoKernel};
 use larkfs_host::{Host, Task};
 use larkfs_map::Petition;
 use larkfs_node::{Config, Entry, JoinError, Node, Settings, StartError, Status};
@@ -15,6 +14,7 @@ use larkfs_world::{Computer, DiskImage, Outcome, World};
 
 use crate::Scenario;
 use crate::archive::Archive;
+use crate::client::{self, start_node};
 use crate::mount::SimulatedMount;
 use crate::room::Fills;
 
@@ -163,8 +163,7 @@ impl Studio {
         station.boots += 1;
         station.host = station.computer.host();
         let rpc = station.computer.rpc();
-        let started =
-            station.computer.spawn(async move { Node::start(&rpc, config, Rc::new(NoKernel)).await });
+        let started = station.computer.spawn(start_node(rpc, config, self.scenario.new_mount));
         station.state = State::Starting(started);
         if let Some(since) = station.down_since.take() {
             self.note_outage(index, OutageKind::Crash, since, self.world.now());
@@ -281,9 +280,9 @@ impl Studio {
             self.up().into_iter().filter_map(|it| Some((it, node_at(it)?))).collect();
         let Some((index, asker)) = nodes.first().cloned() else { return Vec::new() };
         let stripe = self.stations[index].computer.spawn(async move {
-            let client = asker.client();
-            let Lookup::Found(kept) = client.lookup(Ino::ROOT, b"kept").await.ok()? else { return None };
-            let dir = client.opendir(kept.stat.attr.ino).await.ok()?;
+            let client = client::Client::of(&asker);
+            let kept = client.lookup(Ino::ROOT, b"kept").await.ok()??;
+            let dir = client.opendir(kept.ino).await.ok()?;
             let files = client.readdir(dir, 0, FILES_TRIED_MAX).await;
             client.releasedir(dir);
             for file in files.ok()? {
@@ -378,7 +377,7 @@ impl Studio {
 
     fn mount(&mut self, index: usize, node: Node) {
         let (host, stopwatch) = (self.stations[index].host.clone(), Rc::new(self.world.stopwatch()));
-        let mount = SimulatedMount { host, client: node.client(), stopwatch };
+        let mount = SimulatedMount { host, client: client::Client::of(&node), stopwatch };
         tracing::info!(index, node = %node.view().replica(), "up");
         self.stations[index].state = State::Up { node, mount, workers: Vec::new() };
         self.start_workers(index);

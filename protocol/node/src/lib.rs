@@ -130,6 +130,10 @@ impl Node {
         client.clone()
     }
 
+    pub fn any_client(&self) -> AnyClient {
+        self.0.client.clone()
+    }
+
     pub fn cache(&self) -> &Cache {
         &self.0.cache
     }
