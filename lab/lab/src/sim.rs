@@ -87,13 +87,9 @@ impl Sim {
     pub fn run(&self) -> Result<()> {
         let seeds = (self.seed..=u64::MAX).filter(|&seed| !self.cramped || Scenario::draw(seed).cramped);
         let scenarios = seeds.take(self.runs).map(|seed| {
-            let drawn = Scenario {
-                fuzzed: self.fuzz,
-                heavy: self.heavy,
-                new_mount: self.new_mount,
-                zones: self.zones,
-                ..Scenario::draw(seed)
-            };
+            let mut drawn =
+                Scenario { fuzzed: self.fuzz, heavy: self.heavy, zones: self.zones, ..Scenario::draw(seed) };
+            drawn.plan.new_mount = self.new_mount;
             let drawn = if self.retire { drawn.with_retirement() } else { drawn };
             let drawn = if self.disaster { drawn.with_disaster() } else { drawn };
             let late = self.stragglers.map(Duration::from_millis);

@@ -64,7 +64,11 @@ pub fn run(scenario: &Scenario) -> Verdict {
     studio.close_outages();
     studio.lines.borrow_mut().truncate(studio.lines_judged.unwrap_or(usize::MAX));
 
-    let history = History { may_fill: may_fill(scenario), ..History::merge(studio.lines.take(), 0) };
+    let history = History {
+        may_fill: may_fill(scenario),
+        new_mount: scenario.plan.new_mount,
+        ..History::merge(studio.lines.take(), 0)
+    };
     let mut report = check(&history);
     if let Some(stuck) = stuck {
         report.fail(Promise::Progress, stuck);

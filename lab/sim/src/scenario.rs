@@ -127,8 +127,6 @@ pub struct Scenario {
     pub fuzzed: bool,
     /// Set to add a user whose calls are very costly for a manager.
     pub heavy: bool,
-    /// Set to run the new mount's client.
-    pub new_mount: bool,
     /// Set to follow the faults with more than the cluster can mend by itself.
     pub disaster: Option<Disaster>,
 }
@@ -219,6 +217,7 @@ impl Scenario {
         let cramped = !lone_fault && random.u8(..6) == 0;
         let nodes = one_of(random, &[5, 5, 5, 6, 6, 7, 9]);
         let mut plan = Plan {
+            new_mount: false,
             nodes,
             workers_per_node: one_of(random, &[1, 2, 2]),
             pause: millis(one_of(random, &[40, 100, 100, 250])),
@@ -263,7 +262,6 @@ impl Scenario {
             data_fragments_max: one_of(random, &[2, 8, 8]),
             fuzzed: false,
             heavy: false,
-            new_mount: false,
             disaster: None,
             lost_after: millis(one_of(random, &[3_000, 20_000])),
             latecomers: 0,

@@ -163,7 +163,7 @@ impl Studio {
         station.boots += 1;
         station.host = station.computer.host();
         let rpc = station.computer.rpc();
-        let started = station.computer.spawn(start_node(rpc, config, self.scenario.new_mount));
+        let started = station.computer.spawn(start_node(rpc, config, self.scenario.plan.new_mount));
         station.state = State::Starting(started);
         if let Some(since) = station.down_since.take() {
             self.note_outage(index, OutageKind::Crash, since, self.world.now());

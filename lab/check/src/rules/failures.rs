@@ -3,7 +3,7 @@
 use std::collections::BTreeSet;
 use std::time::Duration;
 
-use super::{Promise, Report};
+use super::{Promise, Report, overtaken};
 use crate::content::Mark;
 use crate::history::{Gaze, Shared};
 use crate::noise::{BEGIN_TO, Noise};
@@ -34,7 +34,12 @@ pub(super) fn check(history: &History, report: &mut Report) {
             Some(Reply::Failed(fault)) if is_an_answer(&event.call, fault) => {}
             Some(Reply::Failed(fault))
                 if tells_of_dropped_writes(fault) && reports_killed_writers(history, event) => {}
-            Some(Reply::Failed(fault)) if is_io_error(fault) && refuses_to_link_a_door(history, event) => {}
+            Some(Reply::Failed(fault))
+                if history.new_mount
+                    && tells_of_dropped_writes(fault)
+                    && overtaken::excuses(history, event) => {}
+            Some(Reply::Failed(fault))
+                if !history.new_mount && is_io_error(fault) && refuses_to_link_a_door(history, event) => {}
             Some(Reply::Failed(fault)) if refuses_a_file_left_open(history, event, fault) => {}
             Some(Reply::Failed(fault)) => {
                 if event.call == Call::Audit || !outages().any(|outage| excuses(outage, event, fault)) {
@@ -126,7 +131,10 @@ pub(super) fn claims_a_blank_scene(history: &History, event: &Event) -> bool {
 /// A blank scene is created in place, and dropped with no `close`. If its node goes just then, nobody knows whether it was
 /// written, so it cannot be moved: for good after a crash, and otherwise until that node is back.
 fn refuses_a_file_left_open(history: &History, failed: &Event, fault: &Fault) -> bool {
-    let Call::Move { from, .. } = failed.call else { return false };
+    let Call::Move { from, replace } = failed.call else { return false };
+    if history.new_mount && !replace {
+        return false;
+    }
     let is_blank = |event: &&Event| {
         matches!(event.call, Call::Publish { to, mark: Mark::BLANK, .. } if to.pair == from.pair)
             && event.began <= failed.ended

@@ -6,6 +6,7 @@ mod keepsakes;
 mod ledgers;
 mod logs;
 mod orderings;
+mod overtaken;
 mod ranges;
 mod registers;
 mod sheets;

@@ -47,7 +47,7 @@ fn violations_despite(kind: OutageKind, node: usize, steps: &[Step]) -> Vec<Prom
         }
     });
     let outages = vec![Outage { node, kind, from: 0, until: 1000 }];
-    let report = check(&History { events: timed.collect(), outages, may_fill: false });
+    let report = check(&History { events: timed.collect(), outages, may_fill: false, new_mount: false });
     report.violations.iter().map(|violation| violation.promise).collect()
 }
 
@@ -201,7 +201,9 @@ fn a_change_in_doubt_may_not_apply_minutes_and_many_changes_later() {
             Event { node, call, began, ended: began + 5, reply }
         });
         let outages = vec![Outage { node: DOOMED, kind: OutageKind::Crash, from: 0, until: 1000 }];
-        check(&History { events: timed.collect(), outages, may_fill: false }).violations.is_empty()
+        check(&History { events: timed.collect(), outages, may_fill: false, new_mount: false })
+            .violations
+            .is_empty()
     };
     assert!(is_clean(0) && !is_clean(2));
 }
@@ -213,8 +215,11 @@ fn a_call_that_hangs_on_a_healthy_node_is_caught_though_the_node_crashes_later()
         Event { node: DOOMED, call: Call::Load { at: LEFT }, began: 10, ended: u64::MAX, reply: None },
         Event { node: 0, call: Call::Audit, began: 2 * HOUR, ended: 2 * HOUR + 5, reply: DONE },
     ];
-    let is_clean =
-        |outages| check(&History { events: events.clone(), outages, may_fill: false }).violations.is_empty();
+    let is_clean = |outages| {
+        check(&History { events: events.clone(), outages, may_fill: false, new_mount: false })
+            .violations
+            .is_empty()
+    };
     assert!(!is_clean(Vec::new()));
     let crash = Outage { node: DOOMED, kind: OutageKind::Crash, from: HOUR, until: HOUR + 1000 };
     assert!(!is_clean(vec![crash]), "a crash an hour later excuses it");
@@ -319,7 +324,7 @@ fn only_a_node_that_was_away_for_ten_minutes_may_lose_an_open_file() {
         let event = |call, reply| Event { node: 0, call, began: until, ended: until + 5, reply };
         let events = vec![event(Call::Reread { mark: A }, Some(reply)), event(Call::Audit, DONE)];
         let outages = vec![Outage { node: 0, kind: OutageKind::Absence, from: 0, until }];
-        check(&History { events, outages, may_fill: false }).violations.is_empty()
+        check(&History { events, outages, may_fill: false, new_mount: false }).violations.is_empty()
     };
     let stale = || Reply::Failed(Fault::Refused("stale".into()));
     assert!(is_clean(601, stale()) && is_clean(601, Reply::Holds(A)));
@@ -356,7 +361,7 @@ fn or_one_whose_writer_has_found_no_room() {
             ended: at,
             reply: Some(reply),
         });
-        check(&History { events: events.collect(), outages: Vec::new(), may_fill: true })
+        check(&History { events: events.collect(), outages: Vec::new(), may_fill: true, new_mount: false })
             .violations
             .is_empty()
     };
@@ -401,7 +406,7 @@ fn an_fsync_may_report_the_writes_of_killed_programs_but_not_for_ever() {
         events.extend_from_slice(saves);
         events.sort_by_key(|event| event.began);
         let outages = kinds.iter().map(|&kind| Outage { node: 0, kind, from: 0, until: 1000 }).collect();
-        check(&History { events, outages, may_fill: true }).violations.is_empty()
+        check(&History { events, outages, may_fill: true, new_mount: false }).violations.is_empty()
     };
     let (both, report) = ([OutageKind::Absence, OutageKind::Crash], save(32, 2, false, &eio));
     assert!(is_clean(&both, &[save(31, 2, false, &full), report.clone()]));
@@ -427,7 +432,9 @@ fn a_full_cluster_may_refuse_a_save_but_not_a_read_or_a_delete() {
     let is_clean = |call| {
         let event = |call, reply| Event { node: 0, call, began: 0, ended: 5, reply };
         let events = vec![event(call, Some(Reply::Failed(Fault::NoSpace))), event(Call::Audit, DONE)];
-        check(&History { events, outages: Vec::new(), may_fill: true }).violations.is_empty()
+        check(&History { events, outages: Vec::new(), may_fill: true, new_mount: false })
+            .violations
+            .is_empty()
     };
     assert!(is_clean(Call::Keep { mark: A }));
     assert!(!is_clean(Call::Fetch { mark: A }) && !is_clean(Call::Discard { mark: A }));
@@ -532,7 +539,32 @@ fn only_a_descriptor_from_before_a_crash_may_find_its_mount_dead() {
         let look = Call::Look { id: 0, gaze: Gaze::Pages { opened_at, by_copy: false } };
         let events = vec![event(look, Some(Reply::Failed(Fault::Disconnected))), event(Call::Audit, DONE)];
         let outages = vec![Outage { node: 0, kind: OutageKind::Crash, from: 10, until: 20 }];
-        check(&History { events, outages, may_fill: false }).violations.is_empty()
+        check(&History { events, outages, may_fill: false, new_mount: false }).violations.is_empty()
     };
     assert!(is_clean(5) && !is_clean(25));
+}
+
+#[test]
+fn a_save_may_fail_only_if_another_node_rewrote_the_file_while_its_own_was_away() {
+    let is_clean = |file, rival: Option<usize>, absentee: usize, new_mount| {
+        let eio = Some(Reply::Failed(Fault::Other(rustix::io::Errno::IO.to_string())));
+        let rewrite = rival.map(|node| (node, Call::Write { file, session: 2, cell: 1, mark: B }, DONE));
+        let ending = [(0, Call::Save { session: 1, close: true }, eio), (0, Call::Audit, DONE)];
+        let steps = [write(file, 0, A)].into_iter().chain(rewrite).chain(ending).zip(1..);
+        let events = steps.map(|((node, call, reply), turn)| Event {
+            node,
+            call,
+            began: turn * 10,
+            ended: turn * 10 + 5,
+            reply,
+        });
+        let outages = vec![Outage { node: absentee, kind: OutageKind::Absence, from: 16, until: 28 }];
+        check(&History { events: events.collect(), outages, may_fill: false, new_mount })
+            .violations
+            .is_empty()
+    };
+    assert!(is_clean(LEDGER, Some(1), 0, true));
+    assert!(!is_clean(LEDGER, None, 0, true) && !is_clean(LEDGER, Some(0), 0, true));
+    assert!(!is_clean(LEDGER, Some(1), 1, true) && !is_clean(LOG, Some(1), 0, true));
+    assert!(!is_clean(LEDGER, Some(1), 0, false));
 }

@@ -25,9 +25,16 @@ impl<M: Mount, N: Fn(Line)> Worker<M, N> {
                 return Ok(());
             }
             self.linger().await;
-            let read = async { self.mount.read(&file, 0, 1).await.map(drop) };
-            self.record(Call::Confirm { session }, read).await?;
+            self.record(Call::Confirm { session }, self.use_lock(&file)).await?;
         }
         set(0..BYTES, Grip::Free, false).await.map(drop)
+    }
+
+    async fn use_lock(&self, file: &M::File) -> Result<(), Fault> {
+        if !self.plan.new_mount {
+            return self.mount.read(file, 0, 1).await.map(drop);
+        }
+        self.mount.write(file, 0, vec![1]).await?;
+        self.mount.fsync(file).await
     }
 }

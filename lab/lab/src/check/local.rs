@@ -145,7 +145,11 @@ impl Local {
     fn judge(&self, dir: &Path, struck: &[Struck], verdict: &mut Verdict) -> Result<()> {
         let mut records: Vec<PathBuf> = fs::read_dir(dir)?.flatten().map(|entry| entry.path()).collect();
         records.retain(|path| path.extension().is_some_and(|extension| extension == "jsonl"));
-        let history = History { may_fill: self.may_fill, ..History::merge(read_records(&records)?, 0) };
+        let history = History {
+            may_fill: self.may_fill,
+            new_mount: larkfs_cluster::is_new_mount(),
+            ..History::merge(read_records(&records)?, 0)
+        };
         let timely = self.judge_stalls(&history, struck).and(self.judge_bystanders(struck));
         if let Err(stall) = &timely {
             verdict.note(stall.to_string());

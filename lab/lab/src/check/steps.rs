@@ -116,6 +116,7 @@ impl Load {
 impl Recorder {
     fn open(&self) -> Result<(Recording, PathBuf, Plan)> {
         let plan = Plan {
+            new_mount: larkfs_cluster::is_new_mount(),
             nodes: self.nodes,
             workers_per_node: self.load.workers,
             pause: Duration::from_millis(self.load.pause_ms),
@@ -191,7 +192,11 @@ impl Step {
                     history.outages.extend(outages);
                 }
                 let mut verdict = Verdict::new();
-                let judged = verdict.judge(&History { may_fill, ..history });
+                let judged = verdict.judge(&History {
+                    may_fill,
+                    new_mount: larkfs_cluster::is_new_mount(),
+                    ..history
+                });
                 let first = std::path::absolute(&records[0])?;
                 verdict.keep_if_failed(first.parent().unwrap_or(Path::new("/")), [judged])?;
             }
