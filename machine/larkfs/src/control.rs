@@ -13,13 +13,12 @@ use std::time::Duration;
 use anyhow::{Result, anyhow, bail};
 use larkfs_base::Ino;
 use larkfs_map::Petition;
+use larkfs_mount::table::{self, Entry};
 use larkfs_operator::{Bookmarks, Place};
 use nix::sys::socket::getsockopt;
 use nix::sys::socket::sockopt::PeerCredentials;
 use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
-
-use crate::mount_table::{self, Entry};
 
 const SOCKET_NAME: &str = "control";
 pub const REQUEST_BYTES_MAX: u64 = 64 << 10;
@@ -147,7 +146,7 @@ pub fn only_mount() -> Result<PathBuf> {
 
 /// Each node's data directory and mount point, the newest first.
 pub fn mounts() -> Result<Vec<(PathBuf, PathBuf)>> {
-    Ok(mount_table::read()?.into_iter().filter(Entry::is_larkfs).map(|it| (it.source, it.dir)).collect())
+    Ok(table::read()?.into_iter().filter(Entry::is_larkfs).map(|it| (it.source, it.dir)).collect())
 }
 
 pub fn find_data_directory(place: &Path) -> Result<PathBuf> {

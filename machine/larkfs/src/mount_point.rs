@@ -9,10 +9,9 @@ use std::io;
 use std::path::{self, Path, PathBuf};
 
 use anyhow::{Context, Result, ensure};
+use larkfs_mount::table::{self, Entry};
 use rustix::fs::{IFlags, StatVfsMountFlags};
 use rustix::mount::{MountFlags, UnmountFlags};
-
-use crate::mount_table::{self, Entry};
 
 /// What the mount table shows as the source of a cover.
 const COVER_NAME: &str = "larkfs-is-not-mounted";
@@ -37,7 +36,7 @@ impl Protect {
         // Resolving a path that ends in a slash would ask the mount, which may be dead or waiting for its cluster.
         let named: PathBuf = path::absolute(&self.mount)?.components().collect();
         let dir = named.canonicalize().unwrap_or(named);
-        let top = mount_table::read()?.into_iter().find(|mount| mount.dir == dir);
+        let top = table::at(&dir)?.next();
         let (shown, is_mounted) = (dir.display(), top.as_ref().is_some_and(Entry::is_larkfs));
         if self.undo {
             ensure!(!is_mounted, "larkfs is mounted on {shown}: stop the node first");

@@ -47,6 +47,7 @@ const CHORE_INTERVAL: Duration = Duration::from_secs(5);
 struct Parts {
     rpc: Rpc,
     bridge: Bridge,
+    new_mount: Option<larkfs_mount::Logic>,
     /// Set once the node has joined.
     node: OnceCell<Node>,
 }
@@ -67,14 +68,21 @@ pub fn run(options: NodeOptions) -> Result<()> {
     let restart = move || restarter.send(News::Restart);
     let baton = larkfs_runtime::start(disk.clone(), network.clone(), threads, address, restart)?;
     let takes_risk = options.risk_wrong_answers;
-    let baton = baton.map(|rpc, host| {
-        Rc::new(Parts { rpc: rpc.clone(), bridge: Bridge::new(host, takes_risk), node: OnceCell::new() })
-    });
+    let new_mount =
+        options.new_mount.then(|| larkfs_mount::Mount::open(&options.mount, disk.path())).transpose()?;
+    let bare_baton = baton.map(|_, _| ());
+    let baton = baton.build(|rpc, host| {
+        let (rpc, bridge) = (rpc.clone(), Bridge::new(host, takes_risk));
+        let logic = new_mount.as_ref().map(|mount| mount.logic(host, bare_baton)).transpose();
+        std::future::ready(
+            logic.map(|new_mount| Rc::new(Parts { rpc, bridge, new_mount, node: OnceCell::new() })),
+        )
+    })?;
     start(&baton, config, post.clone());
     follow_seeds_until_joined(&baton, &options)?;
     http.map(|listener| http::serve(listener, baton.clone())).transpose()?;
 
-    let mut mount = None;
+    let (mut mount, mut is_serving) = (None, false);
     let mut trimmer = memory::Trimmer::default();
     let outcome = loop {
         trimmer.trim_if_quiet();
@@ -84,7 +92,7 @@ pub fn run(options: NodeOptions) -> Result<()> {
             break Err(moved);
         }
         // A firewall may let the others reach only the node's own port.
-        if mount.is_none() && address.port() != options.listen.port() && port::is_free(options.listen) {
+        if !is_serving && address.port() != options.listen.port() && port::is_free(options.listen) {
             return Err(begin_again());
         }
         match inbox.next(CHORE_INTERVAL) {
@@ -102,10 +110,19 @@ pub fn run(options: NodeOptions) -> Result<()> {
                 let post = post.clone();
                 let unmounted = move || post.send(News::Unmounted);
                 let (dir, disk) = (&options.mount, disk.clone());
-                match Mount::start(baton.clone(), |parts| &parts.bridge, dir, &source, disk, unmounted) {
-                    Ok(mounted) => mount = Some(mounted),
-                    Err(error) => break Err(error.into()),
+                if let Some(new_mount) = &new_mount {
+                    new_mount.serve(
+                        &baton,
+                        |parts| parts.new_mount.as_ref().expect("it was made above"),
+                        unmounted,
+                    )?;
+                } else {
+                    match Mount::start(baton.clone(), |parts| &parts.bridge, dir, &source, disk, unmounted) {
+                        Ok(mounted) => mount = Some(mounted),
+                        Err(error) => break Err(error.into()),
+                    }
                 }
+                is_serving = true;
                 tracing::info!(%address, mount = %options.mount.display(), "serving");
                 readiness.report_mounted();
             }
@@ -122,6 +139,7 @@ pub fn run(options: NodeOptions) -> Result<()> {
         }
     };
     mount.iter().for_each(Mount::unmount);
+    drop(new_mount);
     outcome.and(stop(&baton, &mut inbox, post.clone()))
 }
 
@@ -174,8 +192,18 @@ fn start(baton: &Baton<Rc<Parts>>, config: Config, post: Post) {
     baton.enter(|parts, host| {
         let parts = parts.clone();
         host.spawn(async move {
-            let started = Node::start(&parts.rpc, config, parts.bridge.kernel()).await.map(|node| {
-                parts.bridge.attach(&node.client(), node.view());
+            let started = match &parts.new_mount {
+                Some(mount) => {
+                    Node::start_fs(&parts.rpc, config, |view, log, cache| {
+                        mount.start_client(view, |kernel| larkfs_fs::Client::start(view, log, cache, kernel))
+                    })
+                    .await
+                }
+                None => Node::start(&parts.rpc, config, parts.bridge.kernel())
+                    .await
+                    .inspect(|node| parts.bridge.attach(&node.client(), node.view())),
+            };
+            let started = started.map(|node| {
                 parts.rpc.host().spawn(node.clone().keep_chronicle());
                 parts.node.get_or_init(|| node);
             });

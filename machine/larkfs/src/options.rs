@@ -95,6 +95,11 @@ pub struct NodeOptions {
     /// then give wrong answers, such as one `rename` that succeeds on two machines. It is for trials, not for real data
     #[arg(long, env = "LARKFS_RISK_WRONG_ANSWERS")]
     pub risk_wrong_answers: bool,
+    // It lets the kernel cache pages, names and attributes, and lets a node restart under running programs. It is off
+    // until it has passed all that the other mount passes. Turn it on to test it. See journal/keeper.md.
+    /// Use the mount that is to replace the present one.
+    #[arg(long, env = "LARKFS_NEW_MOUNT", hide = true)]
+    pub new_mount: bool,
 }
 
 impl NodeOptions {

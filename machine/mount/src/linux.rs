@@ -1,7 +1,7 @@
 //! The system calls behind the [`Kernel`] trait.
 
-mod caches;
-mod callers;
+pub(crate) mod caches;
+pub(crate) mod callers;
 mod errands;
 
 use std::io;
@@ -28,17 +28,19 @@ pub struct Linux {
 }
 
 impl Linux {
-    /// `root` is the top directory of a detached copy of the mount. `maps_direct_files` says whether the connection has
-    /// `FUSE_DIRECT_IO_ALLOW_MMAP`.
+    /// `root` is the top directory of a detached copy of the mount, if the node may make one. `maps_direct_files` says
+    /// whether the connection has `FUSE_DIRECT_IO_ALLOW_MMAP`.
     pub fn new(
         host: &Host,
         baton: Baton<()>,
         device: Arc<OwnedFd>,
-        root: OwnedFd,
+        root: Option<OwnedFd>,
         maps_direct_files: bool,
     ) -> io::Result<Linux> {
+        let runs_errands =
+            root.is_some() && capabilities(None)?.effective.contains(CapabilitySet::DAC_READ_SEARCH);
+        let root = root.map_or_else(|| std::fs::File::open("/").map(OwnedFd::from), Ok)?;
         let errands = Errands::start(baton, device.as_fd(), root)?;
-        let runs_errands = capabilities(None)?.effective.contains(CapabilitySet::DAC_READ_SEARCH);
         let abilities = Abilities { runs_errands, maps_direct_files };
         Ok(Linux {
             host: host.clone(),

@@ -63,7 +63,10 @@ impl Site {
             !disk.path().starts_with(options.mount.canonicalize()?),
             "the mount would hide the data directory: choose a --data outside --mount"
         );
-        larkfs_fuse::check_needs(options.risk_wrong_answers)?;
+        match options.new_mount {
+            true => larkfs_mount::check_needs(options.risk_wrong_answers)?,
+            false => larkfs_fuse::check_needs(options.risk_wrong_answers)?,
+        }
         let mut config = options.config(&disk, seeds)?;
         let (path, depth) = (disk.path().as_os_str().as_encoded_bytes(), fstab::mount_depth(disk.path()));
         config.settings.lodging = Lodging::new(home::hardware().as_deref(), path, depth)

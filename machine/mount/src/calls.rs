@@ -1,0 +1,75 @@
+//! Each kind of request, turned into a call of [`Vfs`].
+
+mod attributes;
+mod files;
+mod locks;
+mod names;
+mod records;
+
+use std::future::ready;
+use std::rc::Rc;
+
+use futures::FutureExt;
+use futures::future::LocalBoxFuture;
+use larkfs_vfs::{Origin, Vfs};
+use rustix::io::Errno;
+
+use crate::errno::Result;
+use crate::linux::Errands;
+use crate::patience::Patience;
+use crate::wire::abi::{InHeader, op};
+use crate::wire::{Reply, Request};
+
+pub(crate) struct Calls {
+    pub vfs: Rc<Vfs>,
+    pub errands: Errands,
+}
+
+impl Calls {
+    /// Each kind is boxed by itself, so that the commonest need little memory.
+    pub fn call<'a>(&'a self, request: Request, patience: &'a Patience) -> LocalBoxFuture<'a, Result<Reply>> {
+        let InHeader { opcode, uid, gid, pid: thread, .. } = request.header;
+        let origin = Origin { uid, gid, thread, errand: self.errands.errand_of(thread) };
+        match opcode {
+            op::LOOKUP => self.lookup(origin, request).boxed_local(),
+            op::MKNOD | op::MKDIR | op::SYMLINK => self.make(origin, request).boxed_local(),
+            op::LINK => self.link(origin, request).boxed_local(),
+            op::UNLINK | op::RMDIR => self.remove(origin, request).boxed_local(),
+            op::RENAME | op::RENAME2 => self.rename(origin, request).boxed_local(),
+            op::READLINK => self.readlink(origin, request).boxed_local(),
+            op::OPENDIR => self.opendir(origin, request).boxed_local(),
+            op::READDIR => self.readdir(origin, request).boxed_local(),
+
+            op::GETATTR => self.getattr(origin, request).boxed_local(),
+            op::SETATTR => self.setattr(origin, request).boxed_local(),
+            op::GETXATTR => self.getxattr(origin, request).boxed_local(),
+            op::LISTXATTR => self.listxattr(origin, request).boxed_local(),
+            op::SETXATTR => self.setxattr(origin, request).boxed_local(),
+            op::REMOVEXATTR => self.removexattr(origin, request).boxed_local(),
+            op::STATFS => ready(Ok(self.statfs())).boxed_local(),
+
+            op::OPEN => self.open(origin, request).boxed_local(),
+            op::CREATE => self.create(origin, request).boxed_local(),
+            op::READ => self.read(origin, request).boxed_local(),
+            op::WRITE => self.write(origin, request).boxed_local(),
+            op::FALLOCATE => self.fallocate(origin, request).boxed_local(),
+            op::LSEEK => self.seek(origin, request).boxed_local(),
+            op::FSYNC => self.fsync(origin, request).boxed_local(),
+            op::FLUSH => self.flush(origin, request).boxed_local(),
+            op::SYNCFS => self.syncfs().boxed_local(),
+            op::RELEASE | op::RELEASEDIR => ready(self.release(request)).boxed_local(),
+            op::GETLK => self.test_lock(origin, request).boxed_local(),
+            op::SETLK | op::SETLKW => self.set_lock(origin, request, patience).boxed_local(),
+
+            // A change to a directory is durable when it returns.
+            op::FSYNCDIR | op::DESTROY => ready(Ok(Reply::default())).boxed_local(),
+            op::IOCTL => ready(Err(Errno::NOTTY.into())).boxed_local(),
+            _ => ready(Err(Errno::NOSYS.into())).boxed_local(),
+        }
+    }
+}
+
+/// The reply to a request that has nothing to report but its success.
+fn done(outcome: larkfs_vfs::Result<()>) -> Result<Reply> {
+    Ok(outcome.map(|()| Reply::default())?)
+}

@@ -1,0 +1,115 @@
+//! Requests that find, make, move, remove and list names.
+
+use larkfs_vfs::{Fh, Lookup, NewNode, Origin, RenameMode, Vnode};
+use rustix::io::Errno;
+
+use super::records::{kind_bits, new_node};
+use super::{Calls, done};
+use crate::errno::Result;
+use crate::wire::abi::{
+    BatchForgetIn, Dirent, EntryOut, ForgetIn, ForgetOne, LinkIn, MkdirIn, MknodIn, OpenOut, ReadIn,
+    Rename2In, RenameIn, op,
+};
+use crate::wire::{Reply, Request};
+
+const ALIGNMENT: usize = 8;
+/// So that a caller with a huge buffer does not keep the baton for long.
+const ENTRIES_PER_REPLY_MAX: usize = 1024;
+
+impl Calls {
+    pub(super) async fn lookup(&self, origin: Origin, mut request: Request) -> Result<Reply> {
+        Ok(Reply::of(&match self.vfs.lookup(origin, request.vnode(), &request.name()?).await? {
+            Lookup::Found(entry) => entry.into(),
+            Lookup::Absent { timeout } => EntryOut {
+                entry_valid: timeout.as_secs(),
+                entry_valid_nsec: timeout.subsec_nanos(),
+                ..EntryOut::default()
+            },
+        }))
+    }
+
+    pub fn forget(&self, mut request: Request) -> Result<()> {
+        if request.header.opcode == op::FORGET {
+            self.vfs.forget(request.vnode(), request.record::<ForgetIn>()?.nlookup);
+            return Ok(());
+        }
+        for _ in 0..request.record::<BatchForgetIn>()?.count {
+            let ForgetOne { nodeid, nlookup } = request.record()?;
+            self.vfs.forget(Vnode(nodeid), nlookup);
+        }
+        Ok(())
+    }
+
+    pub(super) async fn make(&self, origin: Origin, mut request: Request) -> Result<Reply> {
+        let mut node = match request.header.opcode {
+            op::MKNOD => {
+                let MknodIn { mode, rdev, umask, .. } = request.record()?;
+                NewNode { rdev, ..new_node(mode, umask)? }
+            }
+            op::MKDIR => {
+                let MkdirIn { mode, umask } = request.record()?;
+                new_node(libc::S_IFDIR | mode, umask)?
+            }
+            _ => new_node(libc::S_IFLNK | 0o777, 0)?,
+        };
+        let name = request.name()?;
+        if request.header.opcode == op::SYMLINK {
+            node.target = request.name()?;
+        }
+        Ok(Reply::of(&EntryOut::from(self.vfs.make(origin, request.vnode(), &name, node).await?)))
+    }
+
+    pub(super) async fn link(&self, origin: Origin, mut request: Request) -> Result<Reply> {
+        let LinkIn { oldnodeid } = request.record()?;
+        let entry = self.vfs.link(origin, Vnode(oldnodeid), request.vnode(), &request.name()?).await?;
+        Ok(Reply::of(&EntryOut::from(entry)))
+    }
+
+    pub(super) async fn remove(&self, origin: Origin, mut request: Request) -> Result<Reply> {
+        let (dir, name) = (request.vnode(), request.name()?);
+        done(match request.header.opcode {
+            op::RMDIR => self.vfs.rmdir(origin, dir, &name).await,
+            _ => self.vfs.unlink(origin, dir, &name).await,
+        })
+    }
+
+    pub(super) async fn rename(&self, origin: Origin, mut request: Request) -> Result<Reply> {
+        let Rename2In { newdir, flags, .. } = match request.header.opcode {
+            op::RENAME2 => request.record()?,
+            _ => Rename2In { newdir: request.record::<RenameIn>()?.newdir, ..Rename2In::default() },
+        };
+        let mode = match flags {
+            0 => RenameMode::Replace,
+            libc::RENAME_NOREPLACE => RenameMode::NoReplace,
+            libc::RENAME_EXCHANGE => RenameMode::Exchange,
+            _ => Err(Errno::INVAL)?,
+        };
+        let (name, new_name) = (request.name()?, request.name()?);
+        done(self.vfs.rename(origin, (request.vnode(), &name), (Vnode(newdir), &new_name), mode).await)
+    }
+
+    pub(super) async fn readlink(&self, origin: Origin, request: Request) -> Result<Reply> {
+        Ok(Reply::data(self.vfs.readlink(origin, request.vnode()).await?.into()))
+    }
+
+    pub(super) async fn opendir(&self, origin: Origin, request: Request) -> Result<Reply> {
+        Ok(Reply::of(&OpenOut::from(self.vfs.opendir(origin, request.vnode()).await?)))
+    }
+
+    pub(super) async fn readdir(&self, origin: Origin, mut request: Request) -> Result<Reply> {
+        let ReadIn { fh, offset, size, .. } = request.record()?;
+        let (fixed, mut reply) = (size_of::<Dirent>(), Reply::default());
+        let limit = (size as usize / (fixed + ALIGNMENT)).clamp(1, ENTRIES_PER_REPLY_MAX);
+        for listed in self.vfs.readdir(origin, Fh(fh), offset, limit).await? {
+            let (len, padded) = (listed.name.len(), listed.name.len().next_multiple_of(ALIGNMENT));
+            if reply.len() + fixed + padded > size as usize {
+                break;
+            }
+            let kind = kind_bits(listed.entry.kind) >> libc::S_IFMT.trailing_zeros();
+            reply.push(&Dirent { ino: listed.entry.ino.0, off: listed.next, namelen: len as u32, kind });
+            reply.push(&*listed.name);
+            reply.push(&[0u8; ALIGNMENT][..padded - len]);
+        }
+        Ok(reply)
+    }
+}

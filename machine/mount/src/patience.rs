@@ -1,0 +1,136 @@
+//! When a waiting request is given up.
+//!
+//! The kernel reports the first signal that a caller gets, harmless or not, and then waits for the reply whatever else
+//! happens. Programs do not expect `EINTR` from a disk, so a harmless signal ends only a wait for another owner's lock, or
+//! one that has gone on for longer than any failover. A caller that is being killed is always let go, which only its
+//! `status` in `/proc` shows.
+
+use std::cell::Cell;
+use std::time::Duration;
+
+use larkfs_host::{Host, Signal};
+use rustix::io::Errno;
+use rustix::process::{Pid, test_kill_process};
+
+use crate::linux::callers::read;
+use crate::wire::Request;
+use crate::wire::abi::op;
+
+const LOOK_INTERVAL: Duration = Duration::from_millis(250);
+const FAILOVER_TIME_MAX: Duration = Duration::from_secs(10);
+const KILL: u64 = bit(libc::SIGKILL);
+/// The signals that end no process.
+const HARMLESS: u64 = bit(libc::SIGCHLD)
+    | bit(libc::SIGCONT)
+    | bit(libc::SIGSTOP)
+    | bit(libc::SIGTSTP)
+    | bit(libc::SIGTTIN)
+    | bit(libc::SIGTTOU)
+    | bit(libc::SIGURG)
+    | bit(libc::SIGWINCH);
+/// In a thread's `stat`, counted from the field after its name.
+const EXIT_CODE_FIELD: usize = 49;
+
+const fn bit(signal: i32) -> u64 {
+    1 << (signal - 1)
+}
+
+#[derive(Default)]
+pub(crate) struct Patience {
+    interrupted: Cell<bool>,
+    changed: Signal,
+}
+
+impl Patience {
+    pub fn interrupt(&self) {
+        self.interrupted.set(true);
+        self.changed.notify();
+    }
+
+    pub async fn until_interrupted(&self) {
+        self.changed.wait_until(|| self.interrupted.get()).await;
+    }
+
+    /// Ends when the request should be answered with `EINTR`.
+    pub async fn run_out(&self, host: &Host, request: &Request) {
+        let (began, header) = (host.now(), request.header);
+        loop {
+            let _either = host.timeout(LOOK_INTERVAL, self.changed.notified()).await;
+            // A program that meets `EINTR` takes the call for not done. A fill that fails gives `SIGBUS`.
+            let may_fail =
+                host.now() - began > FAILOVER_TIME_MAX && request.can_be_repeated() && !request.is_fill();
+            if self.interrupted.get() && may_fail && Signals::of(header.pid).is_none_or(|it| it.are_heeded())
+            {
+                return;
+            }
+            let is_never_interrupted = header.opcode == op::FLUSH || request.is_fill();
+            if (self.interrupted.get() || is_never_interrupted) && is_forsaken(request) {
+                return;
+            }
+        }
+    }
+}
+
+/// Whether the request does nothing but keep a killed program from ending.
+pub(crate) fn is_forsaken(request: &Request) -> bool {
+    let (thread, signals) = (request.header.pid, || Signals::of(request.header.pid));
+    let is_being_killed =
+        || signals().is_some_and(|it| (it.own | it.shared) & KILL != 0) || has_died_of_signal(thread);
+    match request.header.opcode {
+        // If it is exiting of its own accord, its parent will take its output for saved.
+        op::FLUSH => has_died_of_signal(thread) || signals().is_some_and(|it| it.are_fatal()),
+        // The pages of a read ahead stay locked. Whoever else wants them reads them again.
+        op::READ if request.is_fill() => is_gone(thread) || is_being_killed(),
+        op::RELEASE | op::RELEASEDIR => false,
+        _ => !request.is_write_back() && is_being_killed(),
+    }
+}
+
+/// False for a thread in another process namespace, which has no number here.
+pub(crate) fn is_gone(thread: u32) -> bool {
+    Pid::from_raw(thread.cast_signed()).is_some_and(|pid| test_kill_process(pid) == Err(Errno::SRCH))
+}
+
+/// For a thread that is closing its files as it exits.
+fn has_died_of_signal(thread: u32) -> bool {
+    // It has given up its memory by then. Reading the `stat` of any other could wait for an `execve`, and so for this node.
+    let is_exiting = read(thread, "status").is_some_and(|status| !status.contains("\nVmSize:"));
+    let code =
+        || read(thread, "stat")?.rsplit_once(')')?.1.split_whitespace().nth(EXIT_CODE_FIELD)?.parse().ok();
+    is_exiting && code().is_some_and(|code| libc::WIFSIGNALED(code))
+}
+
+/// The masks in a thread's `status`.
+struct Signals {
+    own: u64,
+    shared: u64,
+    blocked: u64,
+    ignored: u64,
+    caught: u64,
+}
+
+impl Signals {
+    fn of(thread: u32) -> Option<Signals> {
+        let status = read(thread, "status")?;
+        let mask =
+            |name| u64::from_str_radix(status.lines().find_map(|it| it.strip_prefix(name))?.trim(), 16).ok();
+        Some(Signals {
+            own: mask("SigPnd:")?,
+            shared: mask("ShdPnd:")?,
+            blocked: mask("SigBlk:")?,
+            ignored: mask("SigIgn:")?,
+            caught: mask("SigCgt:")?,
+        })
+    }
+
+    /// Whether one will run a handler, or end the process. A program that is merely suspended does not expect `EINTR`.
+    fn are_heeded(&self) -> bool {
+        (self.own | self.shared) & !self.blocked & (self.caught | !(HARMLESS | self.ignored)) != 0
+    }
+
+    /// Any exit gives the other threads a `SIGKILL`. A signal that is to blame stays pending beside that.
+    fn are_fatal(&self) -> bool {
+        let causes = (self.own & !KILL | self.shared) & !(self.blocked | self.caught | HARMLESS);
+        causes != 0 && (self.own | self.shared) & KILL != 0
+    }
+}
