@@ -122,7 +122,10 @@ impl Session {
         });
         let session = Session(state);
         let (holder, opener) = (session.clone(), session.clone());
-        view.rpc().serve(move |_, recall| holder.clone().answer_recall(recall));
+        view.rpc().serve(move |_, recall| {
+            let still_read = holder.clone().answer_recall(recall);
+            async move { still_read.await.into_iter().map(Token::Size).collect() }
+        });
         view.rpc().serve(move |_, which| opener.clone().answer_which_open(which));
         let opener = session.clone();
         view.rpc().serve(move |_, list| opener.clone().answer_list_open(list));

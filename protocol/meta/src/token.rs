@@ -8,7 +8,7 @@ use larkfs_base::{Ino, ShardId};
 use larkfs_host::rpc::{Method, Request, Service};
 use serde::{Deserialize, Serialize};
 
-use crate::Name;
+use crate::{Name, WriteMode};
 
 /// One manager's reign over a shard: its Raft term.
 #[derive(Debug, Clone, Copy, Default, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
@@ -51,6 +51,19 @@ pub enum Token {
     /// The file's size as a lower bound, while the node's kernel finishes a write or a resize. A change takes it by
     /// [`Submit::holds_size`](crate::Submit::holds_size). It is never recalled: the node surrenders it, or it runs out.
     MinSize(Ino),
+    /// An open file's pages in the kernel, which programs may store to. It is recalled before the contents change. A
+    /// file's [`Token::Inode`] includes it, and a node that gives that up says whether it keeps this.
+    Map(Ino),
+    /// The right to buffer appends.
+    Append(Ino),
+    /// The right to buffer any write. It comes with [`Token::Map`], which a reader's arrival does not recall.
+    Write(Ino),
+    /// The use of a file's pages. Every holder of [`Token::Map`] is taken to hold it, and it is recalled before a
+    /// [parting commit](crate::Handover::Part). The node begins to drop the pages, and answers without waiting for that.
+    Gate(Ino),
+    /// Writes and stores that have not been saved. Whoever could have any is taken to hold it, and it is recalled before
+    /// the file gets a new name. A node that cannot save them keeps it.
+    Unsaved(Ino),
 }
 
 impl Token {
@@ -62,6 +75,16 @@ impl Token {
             | Token::MinSize(ino)
             | Token::Times(ino) => ino,
             Token::Pages(ino) | Token::Size(ino) | Token::Owner(ino) | Token::Location(ino) => ino,
+            Token::Map(ino) | Token::Append(ino) | Token::Write(ino) => ino,
+            Token::Gate(ino) | Token::Unsaved(ino) => ino,
+        }
+    }
+
+    pub fn write_mode(&self) -> Option<WriteMode> {
+        match self {
+            Token::Append(_) => Some(WriteMode::Append),
+            Token::Write(_) => Some(WriteMode::Write),
+            _ => None,
         }
     }
 
@@ -88,7 +111,6 @@ pub struct Recall {
 
 impl Request for Recall {
     const METHOD: Method = Method(Service::Client, 0);
-    /// The files that are open for reading, of those recalled or, with no tokens, of the whole shard.
-    /// The node holds [`Token::Size`] for them from now on.
-    type Reply = Vec<Ino>;
+    /// The tokens that the node goes on holding for its open files, of those recalled or, with no tokens, of the whole shard.
+    type Reply = Vec<Token>;
 }

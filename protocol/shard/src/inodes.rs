@@ -4,7 +4,7 @@ use larkfs_base::{Bytes, Ino, KIB, ShardId, Timestamp};
 use larkfs_meta::{
     ACCESS_ACL, Acl, Attr, CAPABILITY_XATTR, Caller, DEFAULT_ACL, Data, Extent, FILE_BYTES_MAX,
     INLINE_BYTES_MAX, InodeView, Kind, ListedWriter, Name, NewInode, Refusal, Revocation, SetAttr, Stamps,
-    Token, XattrMode, Xattrs,
+    Token, WriteMode, XattrMode, Xattrs,
 };
 use larkfs_replica::{Batch, Read};
 use serde::{Deserialize, Serialize};
@@ -305,6 +305,9 @@ impl Draft<'_> {
         attr.atime = set.atime.unwrap_or(attr.atime);
         attr.mtime = set.mtime.unwrap_or(attr.mtime);
         self.store_attr(&mut attr);
+        if set.size.is_some() {
+            self.note_new_contents(&attr, WriteMode::Write);
+        }
         Ok(attr)
     }
 
@@ -361,6 +364,7 @@ impl Draft<'_> {
             self.delete(keys::xattrs(ino));
             self.delete(keys::locks(ino));
             self.delete(keys::writers(ino));
+            self.delete(keys::contents(ino));
             self.delete(keys::last_name(ino));
         }
         let extents = self.state().scan(keys::extent(ino, 0), extents_max);

@@ -70,6 +70,7 @@ impl Draft<'_> {
         rehearsal.stamp = self.stamp;
         let subject = rehearsal.take_steps(&steps);
         self.effects = rehearsal.effects;
+        steps.retain(|step| !matches!(step, Step::CheckIsWhole(_)));
         let intent = Intent {
             ticket,
             transaction,

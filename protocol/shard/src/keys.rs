@@ -7,6 +7,7 @@ use std::marker::PhantomData;
 use larkfs_base::{Ino, NodeId, Segment, SegmentId, Span};
 use larkfs_meta::{Attr, ChangeId, Entry, Extent, Name, Serial, Writers, Xattrs};
 
+use crate::contents::Contents;
 use crate::locks::HeldLock;
 use crate::pending::Replacement;
 use crate::{Decision, Enrolment, Intent, Link, Loss, LossSummary, Piece, Receipt, Ticket, Usage};
@@ -124,6 +125,10 @@ pub(crate) fn locks(ino: Ino) -> Key<Vec<HeldLock>> {
 
 pub(crate) fn writers(ino: Ino) -> Key<Writers> {
     Key::new(b'W').number(ino.0)
+}
+
+pub(crate) fn contents(ino: Ino) -> Key<Contents> {
+    Key::new(b'V').number(ino.0)
 }
 
 pub(crate) fn orphan(ino: Ino) -> Key<Ino> {

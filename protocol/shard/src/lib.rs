@@ -8,7 +8,8 @@
 //! |---|---|
 //! | `keys`, `draft` | how records are laid out, read and changed |
 //! | `inodes`, `acl`, `names`, `extents`, `locks` | what each change does to a file or a directory |
-//! | `writers` | which nodes may have unsaved writes to a file, or have lost some |
+//! | `marks`, `writers` | which nodes may have unsaved writes to a file, or have lost some |
+//! | `contents` | refusing writes that another node's have overtaken |
 //! | `links` | what it takes to bring an inode back in line with names in other shards |
 //! | `rights` | who may make it |
 //! | `pending` | overwriting or truncating any number of extents atomically, in a bounded change |
@@ -17,6 +18,7 @@
 //! | `roll` | whom the shard may answer, and what it has answered |
 //! | `intents` | its part in a change that spans shards |
 
+mod contents;
 mod draft;
 mod extents;
 mod inodes;
@@ -25,6 +27,7 @@ mod keys;
 mod links;
 mod locks;
 mod losses;
+mod marks;
 mod names;
 mod open_lists;
 mod pending;

@@ -36,6 +36,8 @@ pub enum Step {
     HoldTree,
     /// Changes nothing. A file must have lost no writes, and have no writer but this one.
     Vouch(Ino, WriterId),
+    /// Changes nothing. See [`State::check_is_whole`]. An intent does not keep it, since a lease can end while that stands.
+    CheckIsWhole(Ino),
 }
 
 impl Step {
@@ -45,7 +47,7 @@ impl Step {
             Step::Entry { dir: ino, .. } | Step::Link(ino) | Step::Unlink(ino) | Step::Move { ino, .. } => {
                 Some(ino)
             }
-            Step::Vouch(ino, _) => Some(ino),
+            Step::Vouch(ino, _) | Step::CheckIsWhole(ino) => Some(ino),
             Step::HoldTree => Some(Ino::ROOT),
             Step::Add(_) => None,
         }
@@ -95,6 +97,7 @@ impl Draft<'_> {
                 self.store_renamed(&mut attr);
             }
             Step::Vouch(ino, writer) => self.state().check_sole_writer(*ino, *writer)?,
+            Step::CheckIsWhole(ino) => self.state().check_is_whole(*ino)?,
             Step::HoldTree => self.effects.holds_tree = true,
         }
         Ok(None)

@@ -102,7 +102,7 @@ impl Draft<'_> {
         });
     }
 
-    fn change_writers(&mut self, ino: Ino, change: impl FnOnce(&mut Writers)) {
+    pub(crate) fn change_writers(&mut self, ino: Ino, change: impl FnOnce(&mut Writers)) {
         let before = self.state().writers(ino);
         let mut writers = before.clone();
         change(&mut writers);

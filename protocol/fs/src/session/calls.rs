@@ -221,6 +221,8 @@ impl Session {
             stamp: self.0.view.map().version,
             surrendered: surrendered.clone(),
             still_read: self.0.files.still_read(surrendered.iter().map(|(token, _)| token)),
+            still_mapped: Vec::new(),
+            handover: None,
             change: if is_wanted(lease) { change.clone() } else { Some(Change::Withdraw) },
             caller: caller.as_deref().cloned(),
             holds_size: false,

@@ -1,0 +1,63 @@
+//! Having every node save what it has of a file, for a program that takes the file to be whole.
+
+use std::rc::Rc;
+
+use larkfs_base::{Ino, LeaseId};
+use larkfs_host::rpc::{Method, Request, Service};
+use larkfs_meta::{Entry, Handover, Kind, Redirect, Refusal, Submit, Token};
+use larkfs_shard::Step;
+use serde::{Deserialize, Serialize};
+
+use crate::{Failure, Manager};
+
+/// From the manager of a directory in which the file is getting a name.
+#[derive(Serialize, Deserialize)]
+pub(crate) struct Drain {
+    pub ino: Ino,
+    pub asker: LeaseId,
+    pub complaint: bool,
+}
+
+impl Request for Drain {
+    const METHOD: Method = Method(Service::Manager, 31);
+    /// See [`Manager::drain`].
+    type Reply = Result<bool, Redirect>;
+}
+
+impl Manager {
+    /// Returns whether all who answered have saved everything. The `asker` sees to its own writes.
+    pub(crate) async fn drain(self: Rc<Self>, ino: Ino, asker: LeaseId) -> Result<bool, Redirect> {
+        self.unblocked.wait_until(|| self.roll_called.get()).await;
+        let marks =
+            self.tip(|state| Vec::from_iter(state.marks(ino).filter(|&it| state.is_on_roll(it)))).await;
+        let mut holders = self.readers(ino, Token::Unsaved(ino));
+        for writer in marks {
+            holders.entry(writer).or_insert_with(|| vec![Token::Unsaved(ino)]);
+        }
+        holders.remove(&asker);
+        let is_saved = self.recall(holders).await;
+        self.strike_off_absentees().await?;
+        Ok(is_saved)
+    }
+
+    /// Before a file gets a new name. Returns the step that keeps it from replacing another if it lacks writes.
+    pub(crate) async fn drain_for_name(
+        self: &Rc<Self>,
+        submit: &Submit,
+        Entry { ino, kind }: Entry,
+        replaces: bool,
+    ) -> Result<Option<Step>, Failure> {
+        if submit.handover != Some(Handover::Drain) || kind != Kind::File {
+            return Ok(None);
+        }
+        let asker = submit.lease;
+        let is_saved = match ino.shard() == self.shard {
+            true => self.clone().drain(ino, asker).await?,
+            false => self.router.call(ino.shard(), |complaint| Drain { ino, asker, complaint }).await?,
+        };
+        if replaces && !is_saved {
+            return Err(Refusal::WritesLost.into());
+        }
+        Ok(replaces.then_some(Step::CheckIsWhole(ino)))
+    }
+}

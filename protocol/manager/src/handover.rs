@@ -1,0 +1,189 @@
+//! Handing a file from its readers to a writer, and back (see [`Handover`]).
+//!
+//! A grant first recalls what conflicts with it, so a writer's commits find nothing to recall, and wait for nobody. Yet
+//! no right answer rests on that. A new manager lets readers in before it has heard of the writers; their next commit
+//! then recalls [`Token::Map`] as any change recalls what it makes false.
+
+use larkfs_base::{Ino, LeaseId};
+use larkfs_meta::{Basis, Change, Done, Handover, Marking, Redirect, Refusal, Submit, Token, WriteMode};
+use larkfs_shard::{Draft, Receipt, State};
+
+use crate::Manager;
+use crate::tokens::Holders;
+use crate::write_tokens::{Grant, Visit};
+
+impl Manager {
+    /// Whether a node had better not cache a file. It is then refused [`Token::Inode`], which would let it.
+    pub(crate) fn is_busy_for(&self, ino: Ino, lease: LeaseId) -> bool {
+        self.write_tokens.has_other_writer(ino, lease)
+            || self.write_tokens.is_restless(ino, lease.node, self.host().now())
+                && !self.tokens.borrow().is_held(Token::Map(ino), lease)
+    }
+
+    /// [`Token::Map`] may be granted until the result is dropped.
+    pub(crate) async fn make_way_for_reader(&self, ino: Ino, reader: LeaseId) -> Visit<'_> {
+        if !self.roll_called.get() && self.tip(|state| state.marks(ino).any(|it| it != reader)).await {
+            self.unblocked.wait_until(|| self.roll_called.get()).await;
+        }
+        let turn = self.write_tokens.take_turn(ino, None).await;
+        let writers = self.write_tokens.writers(ino).into_iter().filter(|&(writer, _)| writer != reader);
+        self.recall(writers.map(|(writer, mode)| (writer, vec![mode.token(ino)])).collect()).await;
+        turn
+    }
+
+    /// The token for `mode` may be granted until the result is dropped.
+    async fn make_way_for_writer(
+        &self,
+        ino: Ino,
+        writer: LeaseId,
+        mode: WriteMode,
+    ) -> Result<Visit<'_>, Redirect> {
+        self.enrol(writer).await?;
+        self.unblocked.wait_until(|| self.roll_called.get()).await;
+        let turn = self.write_tokens.take_turn(ino, Some(writer)).await;
+        loop {
+            let rivals = self.rivals(ino, writer, mode);
+            if rivals.is_empty() {
+                break;
+            }
+            self.recall(rivals).await;
+        }
+        self.strike_off_absentees().await?;
+        self.await_sweeps(ino).await;
+        Ok(turn)
+    }
+
+    fn rivals(&self, ino: Ino, asker: LeaseId, mode: WriteMode) -> Holders {
+        let mut others = self.write_tokens.writers(ino);
+        others.retain(|&(writer, _)| writer != asker);
+        let shares = |held| (held, mode) == (WriteMode::Append, WriteMode::Append);
+        let mut rivals = self.readers(ino, Token::Map(ino));
+        // One of several appenders cannot keep its own pages true.
+        if !others.iter().any(|&(_, held)| shares(held)) {
+            rivals.remove(&asker);
+        }
+        for (writer, held) in others.into_iter().filter(|&(_, held)| !shares(held)) {
+            rivals.entry(writer).or_default().push(held.token(ino));
+        }
+        rivals
+    }
+
+    /// Those who may have pages of the file, each with its [`Token::Inode`] and `token` to be recalled.
+    pub(crate) fn readers(&self, ino: Ino, token: Token) -> Holders {
+        let holders = self.tokens.borrow().holders(&[Token::Inode(ino), Token::Map(ino)]);
+        holders.into_keys().map(|lease| (lease, vec![Token::Inode(ino), token.clone()])).collect()
+    }
+
+    /// Before a change is made. The result must be kept until it is answered.
+    pub(crate) async fn begin_handover(&self, submit: &Submit) -> Result<Option<Visit<'_>>, Redirect> {
+        let (Some(handover), Some(change)) = (submit.handover, &submit.change) else { return Ok(None) };
+        let Some(ino) = change.written_file() else { return Ok(None) };
+        // It is going to be refused, and need not disturb whoever has overtaken it.
+        if let Change::Mark { marking: Marking::Set(Some(basis)), .. } = *change
+            && self.tip(|state| state.check_basis(ino, basis)).await.is_err()
+        {
+            return Ok(None);
+        }
+        match handover {
+            Handover::Take(mode) => self.make_way_for_writer(ino, submit.lease, mode).await.map(Some),
+            Handover::Borrow => self.make_way_for_writer(ino, submit.lease, WriteMode::Write).await.map(Some),
+            Handover::Part => {
+                self.unblocked.wait_until(|| self.roll_called.get()).await;
+                let visit = self.write_tokens.visit(ino, Some(submit.lease));
+                let mut others = self.readers(ino, Token::Gate(ino));
+                others.remove(&submit.lease);
+                self.recall(others).await;
+                self.await_sweeps(ino).await;
+                Ok(Some(visit))
+            }
+            Handover::Keep | Handover::Drain => Ok(None),
+        }
+    }
+
+    /// After a change has been made or refused. Returns the tokens that its answer brings.
+    pub(crate) async fn end_handover<'a>(
+        &'a self,
+        submit: &Submit,
+        receipt: &Receipt,
+        turn: &mut Option<Visit<'a>>,
+    ) -> Result<Vec<Token>, Redirect> {
+        let (Some(handover), Ok(Done::Inode(attr))) = (submit.handover, receipt) else {
+            return Ok(Vec::new());
+        };
+        let (ino, lease) = (attr.ino, submit.lease);
+        match handover {
+            _ if ino.shard() != self.shard => {}
+            Handover::Take(mode) => {
+                // A file that is being created has no number to take a turn by.
+                if turn.is_none() {
+                    *turn = Some(self.make_way_for_writer(ino, lease, mode).await?);
+                }
+                let (basis, is_anew) = (Basis { version: attr.version, mode }, attr.size == 0);
+                return Ok(self.grant_if_marked(ino, lease, Some(basis), Grant { mode, is_anew }).await);
+            }
+            _ if self.tip(|state| state.is_marked_by(ino, lease)).await => {}
+            _ => self.write_tokens.release(ino, lease, self.host().now()),
+        }
+        Ok(Vec::new())
+    }
+
+    /// Answers [`Purpose::Write`](larkfs_meta::Purpose::Write). The turn must be kept until the answer is made.
+    pub(crate) async fn hand_back(
+        &self,
+        ino: Ino,
+        lease: LeaseId,
+        mode: WriteMode,
+    ) -> Result<(Visit<'_>, Vec<Token>), Redirect> {
+        let turn = self.make_way_for_writer(ino, lease, mode).await?;
+        let is_anew = self.tip(|state| state.attr(ino).is_ok_and(|attr| attr.size == 0)).await;
+        Ok((turn, self.grant_if_marked(ino, lease, None, Grant { mode, is_anew }).await))
+    }
+
+    /// The mark may have been made by an earlier copy of the request, and anything may have happened since.
+    async fn grant_if_marked(
+        &self,
+        ino: Ino,
+        lease: LeaseId,
+        basis: Option<Basis>,
+        grant: Grant,
+    ) -> Vec<Token> {
+        let is_due = |state: State<'_>| {
+            state.is_on_roll(lease)
+                && state.is_marked_by(ino, lease)
+                && basis.is_none_or(|basis| state.check_basis(ino, basis).is_ok())
+        };
+        if !self.tip(is_due).await {
+            return Vec::new();
+        }
+        self.write_tokens.grant(ino, lease, grant);
+        self.host().meters().add("manager_write_tokens", 1);
+        let mut granted = vec![grant.mode.token(ino)];
+        if grant.mode == WriteMode::Write {
+            self.keep(Token::Map(ino), lease, self.next_serial().count);
+            granted.push(Token::Map(ino));
+        }
+        granted
+    }
+
+    /// Enters a token that a node has by right, and that so cannot be withheld.
+    pub(crate) fn keep(&self, token: Token, lease: LeaseId, count: u64) {
+        match token.write_mode() {
+            Some(mode) => self.write_tokens.grant(token.ino(), lease, Grant { mode, is_anew: false }),
+            None => self.tokens.borrow_mut().insert(&token, lease, count),
+        }
+    }
+}
+
+/// What a handover adds to a commit or a truncation of `ino`.
+pub(crate) fn draft_handover(draft: &mut Draft<'_>, submit: &Submit, ino: Ino) -> Result<(), Refusal> {
+    let Some(handover) = submit.handover else { return Ok(()) };
+    if matches!(submit.change, Some(Change::SetAttr { set, .. }) if set.size == Some(0)) {
+        draft.clear_other_marks(ino, submit.lease);
+    }
+    match handover {
+        Handover::Take(_) => drop(draft.mark(ino, submit.lease, submit.id.run, Marking::Set(None))?),
+        Handover::Part => draft.spare_pages(ino),
+        Handover::Borrow | Handover::Keep | Handover::Drain => {}
+    }
+    Ok(())
+}

@@ -1,0 +1,148 @@
+//! Who may write each file, and whose turn it is to change that.
+//!
+//! A writer has its file open, so the table is no larger than the nodes' tables of open files. A new manager fills it
+//! from the answers to its roll call.
+
+use std::cell::RefCell;
+use std::collections::{BTreeMap, VecDeque};
+use std::rc::Rc;
+use std::time::Duration;
+
+use larkfs_base::{Ino, Instant, LeaseId, NodeId};
+use larkfs_host::{Budget, Permit};
+use larkfs_meta::WriteMode;
+
+/// A file that was changed in place is likely to be changed again, as logs and databases are.
+const QUIET_AFTER: Duration = Duration::from_secs(3);
+const RESTLESS_FILES_MAX: usize = 65_536;
+
+#[derive(Default)]
+pub(crate) struct WriteTokens {
+    files: RefCell<BTreeMap<Ino, File>>,
+    restless: RefCell<Restless>,
+}
+
+/// It is in the table while it has a writer, or a [`Visit`].
+struct File {
+    writers: BTreeMap<LeaseId, Grant>,
+    queue: Rc<Budget>,
+    visits: Vec<Option<LeaseId>>,
+}
+
+#[derive(Clone, Copy)]
+pub(crate) struct Grant {
+    pub mode: WriteMode,
+    /// Whether it came with the creation or the emptying of the file.
+    pub is_anew: bool,
+}
+
+/// The files that have lately been changed in place. It is only a hint.
+#[derive(Default)]
+struct Restless {
+    last_changes: BTreeMap<Ino, (Instant, NodeId)>,
+    in_order: VecDeque<(Instant, Ino)>,
+}
+
+/// A request that is at work on a file's tokens.
+pub(crate) struct Visit<'a> {
+    table: &'a WriteTokens,
+    ino: Ino,
+    /// If the request is a writer's, the file is busy for everybody else.
+    writer: Option<LeaseId>,
+    _turn: Option<Permit>,
+}
+
+impl Drop for Visit<'_> {
+    fn drop(&mut self) {
+        self.table.update(self.ino, |file| {
+            let index = file.visits.iter().position(|&it| it == self.writer).expect("it was entered");
+            file.visits.swap_remove(index);
+        });
+    }
+}
+
+impl WriteTokens {
+    /// Tokens are recalled and granted only during a turn, and turns come in the order of asking.
+    pub async fn take_turn(&self, ino: Ino, writer: Option<LeaseId>) -> Visit<'_> {
+        let _waiting = self.visit(ino, None);
+        let turn = self.update(ino, |file| file.queue.clone()).take(1).await;
+        let mut visit = self.visit(ino, writer);
+        visit._turn = Some(turn);
+        visit
+    }
+
+    pub fn visit(&self, ino: Ino, writer: Option<LeaseId>) -> Visit<'_> {
+        self.update(ino, |file| file.visits.push(writer));
+        Visit { table: self, ino, writer, _turn: None }
+    }
+
+    pub fn grant(&self, ino: Ino, lease: LeaseId, grant: Grant) {
+        self.update(ino, |file| {
+            let held = file.writers.entry(lease).or_insert(grant);
+            *held = Grant { mode: held.mode.max(grant.mode), is_anew: held.is_anew || grant.is_anew };
+        });
+    }
+
+    pub fn release(&self, ino: Ino, lease: LeaseId, now: Instant) {
+        if self.update(ino, |file| file.writers.remove(&lease)).is_some_and(|grant| !grant.is_anew) {
+            self.restless.borrow_mut().note(ino, lease.node, now);
+        }
+    }
+
+    pub fn release_all(&self, lease: LeaseId) {
+        self.files.borrow_mut().retain(|_, file| {
+            file.writers.remove(&lease);
+            file.is_in_use()
+        });
+    }
+
+    pub fn writers(&self, ino: Ino) -> Vec<(LeaseId, WriteMode)> {
+        let files = self.files.borrow();
+        files.get(&ino).iter().flat_map(|file| &file.writers).map(|(&lease, it)| (lease, it.mode)).collect()
+    }
+
+    /// Whether another lease writes the file, or is about to.
+    pub fn has_other_writer(&self, ino: Ino, lease: LeaseId) -> bool {
+        (self.files.borrow().get(&ino)).is_some_and(|file| {
+            file.writers.keys().chain(file.visits.iter().flatten()).any(|&it| it != lease)
+        })
+    }
+
+    /// Whether another node has lately changed the file in place.
+    pub fn is_restless(&self, ino: Ino, node: NodeId, now: Instant) -> bool {
+        let last = self.restless.borrow().last_changes.get(&ino).copied();
+        last.is_some_and(|(at, changer)| changer != node && now - at < QUIET_AFTER)
+    }
+
+    fn update<T>(&self, ino: Ino, change: impl FnOnce(&mut File) -> T) -> T {
+        let new = || File { writers: BTreeMap::new(), queue: Rc::new(Budget::new(1)), visits: Vec::new() };
+        let mut files = self.files.borrow_mut();
+        let file = files.entry(ino).or_insert_with(new);
+        let result = change(file);
+        if !file.is_in_use() {
+            files.remove(&ino);
+        }
+        result
+    }
+}
+
+impl File {
+    fn is_in_use(&self) -> bool {
+        !self.writers.is_empty() || !self.visits.is_empty()
+    }
+}
+
+impl Restless {
+    fn note(&mut self, ino: Ino, changer: NodeId, now: Instant) {
+        while let Some(&(at, old)) = self.in_order.front()
+            && (now - at >= QUIET_AFTER || self.in_order.len() >= RESTLESS_FILES_MAX)
+        {
+            self.in_order.pop_front();
+            if self.last_changes.get(&old).is_some_and(|&(last, _)| last == at) {
+                self.last_changes.remove(&old);
+            }
+        }
+        self.last_changes.insert(ino, (now, changer));
+        self.in_order.push_back((now, ino));
+    }
+}

@@ -1,0 +1,62 @@
+//! A writer's *mark* on a file, which is there from before its first write until it has saved them all.
+//!
+//! A mark whose lease has left the roll counts as a loss, and a file with a loss replaces no other. No token covers the
+//! marks, so changing them recalls nothing. They need no room either, since a full cluster needs them most.
+
+use larkfs_base::{Ino, LeaseId};
+use larkfs_meta::{Attr, ListedWriter, LossMark, Marking, Refusal};
+
+use crate::inodes::check_is_file;
+use crate::{Draft, State};
+
+impl State<'_> {
+    pub fn marks(self, ino: Ino) -> impl Iterator<Item = LeaseId> + use<> {
+        self.writers(ino).listed.into_iter().map(|it| it.lease)
+    }
+
+    pub fn is_marked_by(self, ino: Ino, lease: LeaseId) -> bool {
+        self.marks(ino).any(|it| it == lease)
+    }
+
+    /// Fails if the file has lost writes, or has a writer that is away.
+    pub fn check_is_whole(self, ino: Ino) -> Result<(), Refusal> {
+        let is_whole = self.writers(ino).loss.is_none() && self.marks(ino).all(|it| self.is_on_roll(it));
+        is_whole.then_some(()).ok_or(Refusal::WritesLost)
+    }
+}
+
+impl Draft<'_> {
+    /// `run` tells the sender from its node's earlier processes.
+    pub fn mark(&mut self, ino: Ino, lease: LeaseId, run: u64, marking: Marking) -> Result<Attr, Refusal> {
+        let attr = self.load_attr(ino)?;
+        check_is_file(&attr)?;
+        if let Marking::Set(Some(basis)) = marking {
+            self.state().check_basis(ino, basis)?;
+        }
+        let own = ListedWriter { lease, run, mark: LossMark::default() };
+        let mut writers = self.state().writers(ino);
+        let was_marked = writers.listed.iter().any(|it| it.id() == own.id());
+        // An earlier process of the node will never come back for its mark.
+        let has_crashed = writers.listed.iter().any(|it| it.lease.node == lease.node && it.run != run);
+        if has_crashed || was_marked && marking == Marking::Lost {
+            writers.loss = Some(LossMark::default());
+        }
+        writers.listed.retain(|it| it.lease.node != lease.node);
+        match marking {
+            Marking::Set(_) => writers.listed.push(own),
+            Marking::Renew | Marking::Accept => writers.listed.extend(was_marked.then_some(own)),
+            Marking::Clear | Marking::Lost => {}
+        }
+        if marking == Marking::Accept {
+            writers.loss = None;
+            writers.listed.retain(|it| self.state().is_on_roll(it.lease));
+        }
+        self.change_writers(ino, |stored| *stored = writers);
+        Ok(attr)
+    }
+
+    /// The file has been emptied under `lease`, so what others have written to it no longer matters.
+    pub fn clear_other_marks(&mut self, ino: Ino, lease: LeaseId) {
+        self.change_writers(ino, |writers| writers.listed.retain(|it| it.lease == lease));
+    }
+}
