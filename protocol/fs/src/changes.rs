@@ -13,12 +13,13 @@ use std::rc::Rc;
 
 use larkfs_base::{Bytes, Ino, ShardId};
 use larkfs_meta::{
-    Attr, Caller, Change, Done, Fact, Kind, Name, NewInode, Refusal, SetAttr, Token, Unlinked, XattrMode,
+    Answer, Attr, Caller, Change, Done, Fact, Handover, Kind, Name, NewInode, Refusal, SetAttr, Token,
+    Unlinked, WriteMode, XattrMode,
 };
 
 use self::first_writer::Homes;
-use crate::files::buffer::Batch;
-use crate::files::{File, OpenFiles, Reading, User};
+use self::vouch::RefusedRenames;
+use crate::files::{Activity, File, OpenFiles, Reading, User};
 use crate::metadata::Metadata;
 use crate::session::{Order, Session, Waiter};
 use crate::writer::Writer;
@@ -32,6 +33,7 @@ pub(crate) struct Changes {
     metadata: Metadata,
     writer: Writer,
     homes: Rc<Cell<Homes>>,
+    refused_renames: Rc<RefusedRenames>,
     user: Option<User>,
     caller: Option<Rc<Caller>>,
 }
@@ -44,6 +46,7 @@ impl Changes {
             metadata: metadata.clone(),
             writer: writer.clone(),
             homes: Rc::default(),
+            refused_renames: Rc::default(),
             user: None,
             caller: None,
         }
@@ -84,12 +87,18 @@ impl Changes {
         let created = self.session.run_for_caller(async move |waiter| {
             let _creating = changes.files.begin_creating();
             let lease = changes.session.wait_for_lease().await.id;
-            let attr = attr_after(changes.change_names(change, waiter).await?)?;
+            let answer = changes.change_names(change, waiter).await;
+            let attr = attr_after(answer.outcome.clone()?)?;
             let open = changes.files.count_open(attr.ino);
-            let stay = access.can_write().then(|| changes.session.note_listed_at_birth(&open.file, lease));
-            Ok::<_, Error>((attr, Reading::new(&open.file), open, stay))
+            // The committer would take the file for finished while it has no handle.
+            let wanted = access.can_write().then(|| {
+                open.file.note_write();
+                changes.writer.note_taken(&open.file, lease, &attr, &answer);
+                open.file.begin(Activity::Opening)
+            });
+            Ok::<_, Error>((attr, Reading::new(&open.file), open, wanted))
         });
-        let (attr, reading, open, _stay) = created.await?;
+        let (attr, reading, open, _wanted) = created.await?;
         // A huge directory puts its files in other shards, whose roll this node may just have been leaving.
         if self.session.cached_inode(attr.ino, None).is_none() {
             let _it_was_made_all_the_same = self.session.confirm_open(&open).await;
@@ -101,16 +110,7 @@ impl Changes {
         let name = Name::new(name)?;
         self.session.require_shards().await?;
         self.vouch_for_file(target).await?;
-        let link = |vouched_for| {
-            self.change_names_detached(Change::Link { dir, name: name.clone(), target, vouched_for })
-        };
-        let done = match link(None).await {
-            Err(Error::Refused(Refusal::HasWriters)) => {
-                self.vouch_for_others(target).await?;
-                link(Some(target)).await?
-            }
-            done => done?,
-        };
+        let done = self.change_names_detached(Change::Link { dir, name, target, vouched_for: None }).await?;
         self.metadata.with_own_writes(attr_after(done)?).await
     }
 
@@ -136,35 +136,24 @@ impl Changes {
     ) -> Result<Option<Unlinked>> {
         let (name, new_name) = (Name::new(name)?, Name::new(new_name)?);
         self.session.require_shards().await?;
-        let rename = |loss: Option<Error>, vouched_for| {
-            let (name, new_name, replace) = (name.clone(), new_name.clone(), replace && loss.is_none());
-            self.unless_victim_has_moved(victim, Refusal::Stale, move |victim| {
-                let (name, new_name) = (name.clone(), new_name.clone());
-                self.change_names_detached(Change::Rename {
-                    dir,
-                    name,
-                    new_dir,
-                    new_name,
-                    replace,
-                    vouched_for,
-                    victim,
-                })
+        self.vouch_for_name(dir, &name).await?;
+        let rename = |victim| {
+            let (name, new_name, vouched_for) = (name.clone(), new_name.clone(), None);
+            self.change_names_detached(Change::Rename {
+                dir,
+                name,
+                new_dir,
+                new_name,
+                replace,
+                vouched_for,
+                victim,
             })
         };
-        let own_loss = self.vouch_for_name(dir, &name).await?;
-        let (mut outcome, mut loss) = (rename(own_loss, None).await, own_loss);
-        // Another file may take the name while this waits for the writers of the first.
-        while matches!(outcome, Err(Error::Refused(Refusal::HasWriters))) {
-            let ino = self.metadata.entry(dir, &name).await?.0.map(|entry| entry.ino);
-            if let Some(ino) = ino {
-                loss = own_loss.or(self.vouch_for_others(ino).await?);
-            }
-            outcome = rename(loss, ino).await;
+        let outcome = self.unless_victim_has_moved(victim, Refusal::Stale, rename).await;
+        if outcome == Err(Error::WritesLost) {
+            self.note_refused_rename((dir, &name), (new_dir, &new_name)).await;
         }
-        match (outcome, loss) {
-            (Err(Error::Refused(Refusal::Exists)), Some(loss)) if replace => Err(loss),
-            (outcome, _) => outcome.map(unlinked_by),
-        }
+        outcome.map(unlinked_by)
     }
 
     pub async fn setattr_through(&self, handle: Handle, set: SetAttr) -> Result<Attr> {
@@ -196,74 +185,41 @@ impl Changes {
     }
 
     async fn change_attrs(&self, ino: Ino, set: SetAttr) -> Result<Attr> {
-        // Earlier stores would set the time again when they are written.
-        if set.mtime.is_some() && set.size.is_none() {
-            self.writer.collect_stores(ino).await;
-        }
         let open = self.files.count_open(ino);
         self.session.check_user(self.user)?;
-        let lock_losses = open.file.lock_losses.get();
-        open.file.writes.update(|writes| writes + u64::from(set.size.is_some()));
-        let changed =
-            match self.writer.commit_writes_then(&open.file, set, self.user, self.caller.clone()).await {
-                // Emptying a file must work on a full cluster, and makes its writes moot.
-                Err(Error::NoSpace) if set.size == Some(0) => None,
-                committed => committed?,
+        if set.size == Some(0) {
+            self.check_may_empty(ino)?;
+        }
+        if set.size.is_some() {
+            let attr = self.writer.truncate(&open.file, set, self.user, self.caller.clone()).await?;
+            return self.metadata.with_own_writes(attr).await;
+        }
+        // Earlier stores would set the time again when they are written.
+        if set.mtime.is_some() {
+            self.session.collect_stores(ino).await;
+        }
+        let attr =
+            match self.writer.commit_writes_then(&open.file, set, self.user, self.caller.clone()).await? {
+                Some(attr) => attr,
+                None => {
+                    let changes = self.clone();
+                    let submit = async move |waiter| changes.submit_attrs(&open.file, set, waiter).await;
+                    self.session.run_for_caller(submit).await?
+                }
             };
-        let attr = match changed {
-            Some(attr) => attr,
-            None => {
-                let changes = self.clone();
-                let submit =
-                    async move |waiter| changes.submit_attrs(&open.file, set, lock_losses, waiter).await;
-                self.session.run_for_caller(submit).await?
-            }
-        };
-        // A user accepts a file that has lost writes with `touch`. A job's own may come before anybody knows of the loss.
-        if set.is_touch {
-            self.files.note_write(&self.files.count_open(ino).file);
-        }
-        if let Some(file) = self.files.file(ino).filter(|_| set.size.is_some()) {
-            file.buffer.borrow_mut().note_truncation(attr.size);
-        }
         self.metadata.with_own_writes(attr).await
     }
 
-    async fn submit_attrs(
-        &self,
-        file: &Rc<File>,
-        set: SetAttr,
-        lock_losses: u64,
-        waiter: Waiter,
-    ) -> Result<Attr> {
-        let (ino, empties) = (file.ino, set.size == Some(0));
+    async fn submit_attrs(&self, file: &File, set: SetAttr, waiter: Waiter) -> Result<Attr> {
+        let ino = file.ino;
+        // A user accepts a file that has lost writes with `touch`, so the loss must reach the manager first.
+        file.await_loss_told().await;
         // Later writes wait their turn, even if the caller has stopped waiting for this. They could not
         // undo a change of owner, which waits for other nodes to look at the file, as theirs do for us.
-        let turn = if set.must_reach_kernels() { None } else { Some(file.take_turn().await) };
-        let stuck = file.buffer.borrow().stuck().filter(|_| empties);
-        if let (None, Some(error)) = (&turn, stuck) {
-            self.session.fence(file, error);
-        }
-        // Writes that wait for room are dropped only once the file has been emptied, since that may yet fail.
-        let moot = stuck.map(|_| {
-            self.writer.seal(file);
-            file.buffer.borrow().last_number
-        });
-        self.session.await_marks(file).await;
-        let losses = self.files.lost.latest();
+        let _turn = if set.must_reach_kernels() { None } else { Some(file.take_turn().await) };
         let order = self.order(ino.shard(), Change::SetAttr { ino, set }, vec![Token::Inode(ino)]);
-        let (order, contents) =
-            (Order { waiter: Some(waiter.clone()), ..order }, set.size.map(|_| (&**file, lock_losses)));
-        let outcome = self.session.submit_unless_lock_lost(order, self.user, contents).await.outcome;
-        if empties && matches!(outcome, Ok(Done::Inode(_))) {
-            let is_kept = |batch: &Batch| batch.sent || batch.is_tentative() || Some(batch.number) > moot;
-            file.buffer.borrow_mut().batches.retain(is_kept);
-            file.changed.notify();
-            self.files.forget_losses(file, losses);
-        }
-        // A manager recalls no pages from the node that made the change.
-        self.session.let_go(set.size.map(|_| Token::Pages(ino)).into_iter().collect());
-        attr_after(outcome?)
+        let order = Order { waiter: Some(waiter), ..order };
+        attr_after(self.session.submit_unless_lock_lost(order, self.user).await.outcome?)
     }
 
     pub async fn setxattr(&self, ino: Ino, name: &[u8], value: &[u8], mode: XattrMode) -> Result<()> {
@@ -284,7 +240,7 @@ impl Changes {
         let order = self.order(ino.shard(), change, vec![Token::Inode(ino)]);
         let (session, user) = (self.session.clone(), self.user);
         let submit = async move |waiter| {
-            session.submit_unless_lock_lost(Order { waiter: Some(waiter), ..order }, user, None).await.outcome
+            session.submit_unless_lock_lost(Order { waiter: Some(waiter), ..order }, user).await.outcome
         };
         unless_withdrawn(self.session.run_for_caller(submit).await?).map(drop)
     }
@@ -306,10 +262,12 @@ impl Changes {
     /// A change that has been sent must be followed to its answer, even if its caller stops waiting.
     async fn change_names_detached(&self, change: Change) -> Result<Done> {
         let changes = self.clone();
-        self.session.run_for_caller(async move |waiter| changes.change_names(change, waiter).await).await
+        let changed =
+            self.session.run_for_caller(async move |waiter| changes.change_names(change, waiter).await);
+        unless_withdrawn(changed.await.outcome?)
     }
 
-    async fn change_names(&self, change: Change, waiter: Waiter) -> Result<Done> {
+    async fn change_names(&self, change: Change, waiter: Waiter) -> Answer<Done> {
         let (names, mut touches) = subjects(&change);
         let shard = names[0].0.shard();
         let mut began = Vec::new();
@@ -326,11 +284,13 @@ impl Changes {
             }
             began.push(ticket);
         }
-        let order = Order { waiter: Some(waiter), ..self.order(shard, change, touches) };
-        let answer = self.session.submit_unless_lock_lost(order, self.user, None).await;
-        if let Ok(Done::Unlinked(Unlinked { ino, links_left: 0 })) = answer.outcome {
-            self.files.lost.forget(ino, self.files.lost.latest());
-        }
+        let handover = match change {
+            Change::Create { opens: true, .. } => Some(Handover::Take(WriteMode::Write)),
+            Change::Link { .. } | Change::Rename { .. } => Some(Handover::Drain),
+            _ => None,
+        };
+        let order = Order { waiter: Some(waiter), handover, ..self.order(shard, change, touches) };
+        let answer = self.session.submit_unless_lock_lost(order, self.user).await;
 
         let names_in = |dir| names.iter().filter(|(of, _)| *of == dir).count() as u64;
         for (&(dir, ref name), began) in names.iter().zip(began) {
@@ -351,7 +311,7 @@ impl Changes {
             self.session.let_go(stale.into_iter().flatten().collect());
             self.metadata.note_change(dir, names_in(dir), dir_attr);
         }
-        unless_withdrawn(answer.outcome?)
+        answer
     }
 }
 

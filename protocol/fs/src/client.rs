@@ -5,15 +5,18 @@ mod cached;
 use std::ops::Range;
 use std::path::PathBuf;
 use std::rc::Rc;
+use std::time::Duration;
 
 use larkfs_base::{Bytes, Ino, Instant, NodeId, Rope};
 use larkfs_cache::Cache;
 use larkfs_log::Log;
 use larkfs_map::View;
-use larkfs_meta::{Attr, Caller, Kind, Lock, LockOwner, NewInode, Refusal, SetAttr, Unlinked, XattrMode};
+use larkfs_meta::{
+    Attr, Caller, Kind, Lock, LockOwner, NewInode, Query, Refusal, SetAttr, Unlinked, WriteMode, XattrMode,
+};
 
 use crate::changes::Changes;
-use crate::files::{OpenFiles, Reading, User};
+use crate::files::{Activity, OpenFiles, Reading, User};
 use crate::locks::Locks;
 use crate::metadata::Metadata;
 use crate::readdir::Listings;
@@ -95,8 +98,8 @@ impl Client {
 
     /// Whether any writes, or stores that the kernel may still have, have yet to be saved.
     pub fn may_have_unsaved(&self) -> bool {
-        let writer = &self.parts.writer;
-        !writer.files_with_writes().is_empty() || writer.files_that_may_have_stores().next().is_some()
+        let Parts { writer, files, .. } = &*self.parts;
+        !writer.files_with_writes().is_empty() || files.all().iter().any(|file| files.may_have_stores(file))
     }
 
     /// Before a clean stop. A shard whose roll a node has left need not keep deleted files for it.
@@ -246,26 +249,50 @@ impl Client {
         self.parts.session.require_shards().await?;
         let open = self.parts.files.count_open(ino);
         let reading = Reading::new(&open.file);
-        let attr = self.parts.session.confirm_open(&open).await?;
+        let (attr, is_busy) = self.parts.session.confirm_open(&open).await?;
         match attr.kind {
             Kind::File => {}
             Kind::Directory => return Err(Refusal::IsDirectory.into()),
             _ => return Err(Refusal::Invalid.into()),
         }
-        open.file.buffer.borrow_mut().size_hint = attr.size;
-        let _stay = match access {
-            Access::Read => None,
-            _ if self.parts.writer.is_stopping() => None,
-            Access::Write | Access::ReadWrite => {
-                self.parts.session.note_opening(&open.file).await;
-                // The new handle could map the pages that the kernel has already, and store to them with no fill.
-                match access == Access::ReadWrite && self.parts.session.may_have_pages(ino) {
-                    true => Some(self.parts.session.get_listed(&open.file).await),
-                    false => None,
-                }
-            }
-        };
-        Ok(self.parts.files.add_handle(open, reading, access, self.user))
+        open.file.buffer.borrow_mut().note_committed_size(attr.size);
+        if self.parts.session.covers_pages(&open.file) && !open.file.is_committing() {
+            open.file.tenure.note_seen(&attr);
+        }
+        let handle = self.parts.files.add_handle(open, reading, access, self.user);
+        self.parts.files.opened(handle)?.is_busy.set(is_busy);
+        Ok(handle)
+    }
+
+    /// Whether another node was writing the file as it was opened, or had lately changed it in place. Unlike a fill, a
+    /// [`read`](Client::read) disturbs no writer.
+    pub fn is_busy(&self, handle: Handle) -> bool {
+        self.parts.files.opened(handle).is_ok_and(|opened| opened.is_busy.get())
+    }
+
+    /// Whether a [`write`](Client::write) would have its token at this instant.
+    pub fn holds_write(&self, handle: Handle, mode: WriteMode) -> bool {
+        self.parts.writer.holds_write(handle, mode)
+    }
+
+    /// Returns at an instant when [`Client::holds_write`] is true.
+    pub async fn acquire_write(&self, handle: Handle, mode: WriteMode) -> Result<()> {
+        self.parts.writer.acquire_write(handle, mode).await
+    }
+
+    /// Sets room aside for the handle's next write. If that has its token too, it waits only if it must be saved at once.
+    pub async fn wait_for_room(&self, handle: Handle, bytes: usize) -> Result<()> {
+        self.parts.writer.set_room_aside(handle, bytes).await
+    }
+
+    /// The size of an open file with this node's writes, if a token keeps other nodes from changing it.
+    pub fn size(&self, ino: Ino) -> Option<u64> {
+        let Parts { files, session, .. } = &*self.parts;
+        let file = files.file(ino)?;
+        let is_known = session.sync_lease().is_some()
+            && !file.tenure.is_stranded()
+            && (file.tenure.token() == Some(WriteMode::Write) || session.covers_pages(&file));
+        is_known.then(|| file.buffer.borrow().size_after(file.tenure.committed_size()))
     }
 
     /// Short only at the end of the file.
@@ -320,7 +347,8 @@ impl Client {
         self.parts.files.opened(handle)?.failure.get().map_or(Ok(()), Err)
     }
 
-    /// Saves the file's buffered writes. Unlike [`Client::fsync`], this reports no earlier loss.
+    /// Saves the file's buffered writes. Unlike [`Client::fsync`], this reports no earlier loss, and keeps the
+    /// writer's token. While the file's pages are being recalled it waits for no token, and nor does a truncation.
     pub async fn save(&self, ino: Ino) -> Result<()> {
         self.parts.writer.commit_writes(ino).await
     }
@@ -372,39 +400,58 @@ impl Client {
 
 /// Serving the kernel's page cache.
 impl Client {
-    /// A read whose bytes the kernel keeps until [`Kernel::drop_pages`](crate::Kernel::drop_pages).
+    /// Whether the kernel may be given pages of an open file at this instant, and may keep those that are up to date.
+    pub fn holds_map(&self, ino: Ino) -> bool {
+        self.parts.files.file(ino).is_some_and(|file| self.parts.session.holds_map(&file))
+    }
+
+    /// Returns at an instant when [`Client::holds_map`] is true. That may take the recall of a writer.
+    pub async fn acquire_map(&self, handle: Handle) -> Result<()> {
+        self.parts.session.acquire_map(self.parts.files.opened(handle)?.file()).await
+    }
+
+    /// The version of an open file that its unsaved writes and the kernel's pages rest on.
+    pub fn basis(&self, ino: Ino) -> Option<u64> {
+        Some(self.parts.files.file(ino)?.tenure.basis())
+    }
+
+    /// The kernel has pages from an earlier process of this node, whose [basis](Client::basis) this was. Stores that are
+    /// handed over until the result is dropped are saved only if the contents have not changed since.
+    pub fn inherit_pages(&self, ino: Ino, basis: u64) -> impl Sized + use<> {
+        let open = self.parts.files.count_open(ino);
+        open.file.tenure.strand_at(basis);
+        ([Activity::DroppingOldPages, Activity::DroppingPages].map(|it| open.file.begin(it)), open)
+    }
+
+    /// Says that dropping the file's pages may go on for this long after the lease has ended.
+    pub async fn mark_slow(&self, ino: Ino, sweep_time: Duration) -> Result<()> {
+        Ok(self.parts.session.ask(Query::NoteSlow { ino, sweep_time }).await.outcome.map(drop)?)
+    }
+
+    /// What the kernel's clean pages hold. It waits for no token, so a drop may wait for it.
+    pub async fn read_pages(&self, handle: Handle, offset: u64, len: usize) -> Result<Rope> {
+        self.parts.reader.read_pages(handle, offset, len).await
+    }
+
+    /// A read whose bytes the kernel keeps until [`Kernel::drop_pages`](crate::Kernel::drop_pages). It waits for a token
+    /// only if [`Client::holds_map`] is false as it begins.
     pub async fn fill_pages(&self, handle: Handle, offset: u64, len: usize) -> Result<Rope> {
         self.parts.reader.fill_pages(handle, offset, len).await
     }
 
     /// Takes the bytes in which the kernel's dirty pages `new` differ from what they held before. `offset` is the start of
-    /// a page. What lies past the end of the file is left out.
+    /// a page. What lies past the end of the file is left out. Without `old`, every byte counts as stored.
     ///
     /// No call of their program can fail for them. So they are taken even on a full cluster, and if they cannot be, the
     /// file is fenced.
-    pub async fn write_stores(&self, ino: Ino, offset: u64, old: Bytes, new: Bytes) -> Result<()> {
-        self.parts.writer.write_stores(ino, offset, old, new).await
-    }
-
-    /// Whether the kernel may keep the file's pages.
-    pub fn holds_map(&self, ino: Ino) -> bool {
-        self.parts.session.sync_lease().is_some() && self.parts.session.pages_held_since(ino).is_some()
-    }
-
-    pub async fn acquire_map(&self, handle: Handle) -> Result<()> {
-        self.fill_pages(handle, 0, 0).await.map(drop)
-    }
-
-    /// Whether another node may be changing the file.
-    pub fn is_busy(&self, handle: Handle) -> bool {
-        self.parts.files.opened(handle).is_ok_and(|opened| self.cached_attr(opened.file().ino).is_none())
-    }
-
-    /// With buffered writes counted in, if a token covers it.
-    pub fn size(&self, ino: Ino) -> Option<u64> {
-        let mut attr = self.cached_attr(ino)?;
-        self.parts.files.file(ino).inspect(|file| file.buffer.borrow().count_into(&mut attr));
-        Some(attr.size)
+    pub async fn write_stores(
+        &self,
+        ino: Ino,
+        offset: u64,
+        old: impl Into<Option<Bytes>>,
+        new: Bytes,
+    ) -> Result<()> {
+        self.parts.writer.write_stores(ino, offset, old.into(), new).await
     }
 
     /// Attributes for use while a fill is unanswered. [`getattr`](Client::getattr) could wait for that fill.

@@ -25,7 +25,11 @@ pub enum Error {
 
 impl From<Refusal> for Error {
     fn from(refusal: Refusal) -> Error {
-        if refusal == Refusal::NoSpace { Error::NoSpace } else { Error::Refused(refusal) }
+        match refusal {
+            Refusal::NoSpace => Error::NoSpace,
+            Refusal::Overtaken | Refusal::WritesLost => Error::WritesLost,
+            refusal => Error::Refused(refusal),
+        }
     }
 }
 

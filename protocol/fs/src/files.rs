@@ -4,27 +4,28 @@
 //! either the manager learns of the open when it asks which files are open here, or the open learns that the file is gone.
 
 pub mod buffer;
+pub mod edit;
 mod held_locks;
 mod log_frames;
-mod lost_writes;
 pub mod stores;
+mod tenure;
 
 use std::cell::{Cell, RefCell};
 use std::collections::{BTreeMap, BTreeSet};
 use std::rc::{Rc, Weak};
 
-use larkfs_base::{Ino, LeaseId, ShardId, Timestamp};
+use larkfs_base::{Ino, ShardId};
 use larkfs_cache::ReadAhead;
 use larkfs_host::{Budget, Permit, Signal};
 use larkfs_log::Seniority;
-use larkfs_meta::{LockOwner, Token};
+use larkfs_meta::{LockOwner, Token, WriteMode};
 
 use self::buffer::Buffer;
 use self::held_locks::HeldLocks;
 pub(crate) use self::held_locks::{Holding, Sharer};
 use self::log_frames::LogFrames;
-use self::lost_writes::{LossNumber, LostWrites, Untold};
-use crate::session::Listing;
+pub(crate) use self::tenure::Activity;
+use self::tenure::Tenure;
 use crate::{Access, Error, Handle, Result};
 
 /// No real bound: it makes a budget into a lock for many readers or one writer.
@@ -53,7 +54,6 @@ impl User {
 pub(crate) struct OpenFiles {
     table: Rc<RefCell<Table>>,
     creation_ended: Rc<Signal>,
-    pub lost: Rc<LostWrites>,
 }
 
 #[derive(Default)]
@@ -72,27 +72,15 @@ pub(crate) struct File {
     pub readers: Cell<usize>,
     pub handles: RefCell<BTreeSet<Handle>>,
     pub buffer: RefCell<Buffer>,
-    /// Notified when the buffer changes, or somebody wants it committed.
+    /// Notified when the buffer or the tenure changes, or somebody wants them to.
     pub changed: Signal,
     /// How many commits have been answered.
     pub commits: Cell<u64>,
     /// How many writes it has been given. Its creation and its truncations count too.
     pub writes: Cell<u64>,
-    pub listing: Listing,
-    /// How many write-backs have changed no byte, and for how many of those the file has been given new times since.
-    pub stamps_owed: Cell<u64>,
-    pub stamps_done: Cell<u64>,
-    /// The lease under which the last of those write-backs came, and its time.
-    pub stamp_owed_since: Cell<Option<(Option<LeaseId>, Timestamp)>>,
-    /// Whether a task is seeing to the new times, and the turn that each such commit takes.
-    pub is_being_stamped: Cell<bool>,
-    pub stamping: Budget,
+    pub tenure: Tenure,
     /// Whether the kernel has been given any of its pages, so that a mapping may be in use.
     pub has_had_pages: Cell<bool>,
-    /// The same count, as of this node's latest buffered write, if a token vouched for it then.
-    pub emptyings_at_write: Cell<Option<u32>>,
-    /// The lease that was valid at that write, if any.
-    pub lease_at_write: Cell<Option<LeaseId>>,
     /// Shared by those who look, and taken whole for a commit. Whoever has a share sees each write
     /// once: in the buffer, or in the manager's answer.
     gate: Budget,
@@ -109,8 +97,6 @@ pub(crate) struct File {
     pub is_reclaiming: Cell<bool>,
     /// How many of its handles have been released, and are still giving up their locks.
     pub releases: Cell<usize>,
-    /// How often a lock has been lost that changes to the file's contents may have relied on.
-    pub lock_losses: Cell<u64>,
 }
 
 impl File {
@@ -124,8 +110,88 @@ impl File {
         self.gate.take(LOOKS_AT_ONCE_MAX).await
     }
 
-    pub fn owes_stamp(&self) -> bool {
-        self.stamps_owed.get() > self.stamps_done.get()
+    /// The activity lasts until the result is dropped.
+    pub fn begin(self: &Rc<Self>, activity: Activity) -> impl Drop + use<> {
+        self.tenure.begin(activity);
+        self.changed.notify();
+        scopeguard::guard(self.clone(), move |file| {
+            file.tenure.end(activity);
+            file.note_change();
+        })
+    }
+
+    /// Has the file's committer get a token, and not give it back unasked, until the result is dropped.
+    pub fn want(self: &Rc<Self>, mode: WriteMode) -> impl Drop + use<> {
+        self.begin(if mode == WriteMode::Write { Activity::AwaitingWrite } else { Activity::AwaitingAppend })
+    }
+
+    pub fn note_write(&self) {
+        self.writes.update(|writes| writes + 1);
+        self.tenure.set_finished(false);
+    }
+
+    /// Batches have left the buffer, or an activity has ended.
+    pub fn note_change(&self) {
+        if !self.tenure.is(Activity::DroppingPages) && !self.buffer.borrow().has_accepted() {
+            self.tenure.refloat();
+        }
+        self.changed.notify();
+    }
+
+    pub fn has_token_for_first(&self) -> bool {
+        !self.tenure.is_stranded()
+            && self.buffer.borrow().batches.front().is_some_and(|it| Some(it.mode()) <= self.tenure.token())
+    }
+
+    pub fn may_part(&self) -> bool {
+        self.tenure.is(Activity::Parting) && !self.tenure.is_stranded()
+    }
+
+    pub fn is_giving_up_map(&self) -> bool {
+        self.tenure.is(Activity::DroppingPages) && !self.tenure.is(Activity::DroppingOldPages)
+    }
+
+    pub fn may_commit(&self) -> bool {
+        self.has_token_for_first() || self.may_part()
+    }
+
+    pub fn is_committing(&self) -> bool {
+        self.buffer.borrow().sent_count() > 0 && !self.tenure.is(Activity::AskingToWrite)
+    }
+
+    /// A request for a token must then give way, because it is in line behind the recall that waits for that commit.
+    pub async fn until_parting(&self) {
+        self.changed.wait_until(|| self.may_part() && !self.buffer.borrow().batches.is_empty()).await
+    }
+
+    /// Has what is in the buffer committed.
+    pub async fn save(&self) -> Result<()> {
+        self.save_while(|| true).await.expect("it has waited for the outcome")
+    }
+
+    /// `None` if it has stopped waiting.
+    pub async fn save_while(&self, goes_on: impl Fn() -> bool) -> Option<Result<()>> {
+        let wanted = self.buffer.borrow_mut().begin_flush();
+        self.changed.notify();
+        let outcome = || self.buffer.borrow().flush_outcome(&wanted);
+        self.changed.wait_until(|| outcome().is_some() || !goes_on()).await;
+        outcome()
+    }
+
+    /// Waits until stranded writes are resumed or dropped. They must not be shown on top of a save that has overtaken them.
+    pub async fn await_verdict(self: &Rc<Self>) {
+        if self.awaits_verdict() {
+            let _wanted = self.want(WriteMode::Append);
+            self.changed.wait_until(|| !self.awaits_verdict()).await;
+        }
+    }
+
+    pub fn awaits_verdict(&self) -> bool {
+        self.tenure.is_stranded() && self.buffer.borrow().has_accepted()
+    }
+
+    pub async fn await_loss_told(&self) {
+        self.changed.wait_until(|| self.tenure.untold_loss().is_none()).await
     }
 
     /// Refuses a change to the contents that might be relying on a lost lock. `locker` is the last owner to have
@@ -185,8 +251,10 @@ pub(crate) struct OpenFile {
     pub failure: Cell<Option<Error>>,
     /// Whether a program has been told of that, by a call whose result it sees. The result of a `close` is often not seen.
     pub failure_reported: Cell<bool>,
-    /// Losses of the file's writes, whoever made them, since the handle was opened.
-    pub untold: Untold,
+    /// Room in the buffer that has been set aside for its next write.
+    pub room: Cell<Option<Permit>>,
+    /// See [`Client::is_busy`](crate::Client::is_busy).
+    pub is_busy: Cell<bool>,
     pub read_ahead: RefCell<ReadAhead>,
     /// How much of the file has been read or prefetched, from its start and without a gap.
     pub covered: Cell<u64>,
@@ -224,6 +292,15 @@ impl OpenFiles {
         self.file(ino).is_some_and(|file| !self.mappers(&file).is_empty())
     }
 
+    pub fn may_have_pages(&self, ino: Ino) -> bool {
+        self.file(ino).is_some_and(|file| self.handles_of(&file).iter().any(|it| it.access != Access::Write))
+    }
+
+    /// Whether a program may be storing to the file, of which the node would hear only later.
+    pub fn may_have_stores(&self, file: &File) -> bool {
+        file.has_had_pages.get() && !self.mappers(file).is_empty()
+    }
+
     pub fn is_open_for_writing(&self, file: &File) -> bool {
         self.handles_of(file).iter().any(|opened| opened.access.can_write())
     }
@@ -238,15 +315,8 @@ impl OpenFiles {
             changed: Signal::default(),
             commits: Cell::new(0),
             writes: Cell::new(0),
-            listing: Listing::default(),
-            stamps_owed: Cell::new(0),
-            stamps_done: Cell::new(0),
-            stamp_owed_since: Cell::new(None),
-            is_being_stamped: Cell::new(false),
-            stamping: Budget::new(1),
+            tenure: Tenure::default(),
             has_had_pages: Cell::new(false),
-            emptyings_at_write: Cell::new(None),
-            lease_at_write: Cell::new(None),
             gate: Budget::new(LOOKS_AT_ONCE_MAX),
             saving: Budget::new(SEGMENTS_IN_FLIGHT_PER_FILE_MAX),
             seniority: Seniority::default(),
@@ -256,7 +326,6 @@ impl OpenFiles {
             lock_calls: Budget::new(1),
             is_reclaiming: Cell::new(false),
             releases: Cell::new(0),
-            lock_losses: Cell::new(0),
         };
         let file = self.table.borrow_mut().by_ino.entry(ino).or_insert_with(|| Rc::new(new())).clone();
         file.opens.update(|opens| opens + 1);
@@ -283,7 +352,8 @@ impl OpenFiles {
             log_frames: RefCell::default(),
             failure: Cell::new(None),
             failure_reported: Cell::new(false),
-            untold: Untold::default(),
+            room: Cell::new(None),
+            is_busy: Cell::new(false),
             read_ahead: RefCell::default(),
             covered: Cell::new(0),
             read_bytes: Cell::new(0),
@@ -308,24 +378,8 @@ impl OpenFiles {
         file.handles.borrow().iter().filter_map(|&handle| self.opened(handle).ok()).collect()
     }
 
-    /// A program that writes or touches a file after an `fsync` has reported its loss is mending it. But while a handle that has lost
-    /// writes is open, its program may still take the file for whole.
-    pub fn note_write(&self, file: &File) {
-        if self.lost.was_told(file.ino) && !self.has_failed_handle(file) {
-            self.lost.forget(file.ino, self.lost.latest());
-        }
-    }
-
     pub fn has_failed_handle(&self, file: &File) -> bool {
         self.handles_of(file).iter().any(|opened| opened.failure.get().is_some())
-    }
-
-    /// The file has been emptied, which makes its losses up to `through` moot.
-    pub fn forget_losses(&self, file: &File, through: LossNumber) {
-        self.lost.forget(file.ino, through);
-        if self.lost.error(file.ino).is_none() {
-            self.handles_of(file).iter().for_each(|opened| opened.untold.set(None));
-        }
     }
 
     pub fn file(&self, ino: Ino) -> Option<Rc<File>> {

@@ -1,5 +1,7 @@
 //! How recalls reach the caches of the kernel above the client.
 
+use std::any::Any;
+
 use futures::future::{self, FutureExt, LocalBoxFuture};
 use larkfs_base::{Ino, ShardId};
 use larkfs_meta::{Name, Token};
@@ -16,9 +18,15 @@ pub trait Kernel {
     /// All of a shard's tokens have, because its term or the lease has ended.
     fn expire_shard(&self, _shard: ShardId) {}
 
-    /// May wait for [`fill_pages`](crate::Client::fill_pages) and
-    /// [`write_stores`](crate::Client::write_stores), and for nothing else.
+    /// An open file's [`Token::Map`] has gone. This ends once its pages have too, and all stores to them have been
+    /// [handed over](crate::Client::write_stores). It must not wait for a call that waits for a token.
     fn drop_pages(&self, ino: Ino) -> Forgetting;
+
+    /// A token is about to go, of a file that is open for writing. The kernel splits some writes, and none should be half
+    /// done from when this ends until its result is dropped.
+    fn pause_writes(&self, _ino: Ino) -> LocalBoxFuture<'static, Box<dyn Any>> {
+        future::ready(Box::new(()) as Box<dyn Any>).boxed_local()
+    }
 
     /// Makes the kernel read an open file at least this far. It may wait as dropping pages does.
     fn grow(&self, _ino: Ino, _size: u64) -> Forgetting {

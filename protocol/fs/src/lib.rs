@@ -8,7 +8,7 @@
 //! | Part | What it does |
 //! |---|---|
 //! | `traffic` | Counts the bytes read and written, by file. |
-//! | `files` | Records what is open: handles, buffered writes and the locks that are held. Also which files have lost writes. |
+//! | `files` | Records what is open: handles, buffered writes, writers' tokens and the locks that are held. |
 //! | `session` | Calls managers, caches their answers under tokens, and keeps the kernel's caches coherent. |
 //! | `metadata` | Looks up names and attributes. |
 //! | `readdir` | Lists directories. |
@@ -38,7 +38,7 @@ pub use error::{Error, Result};
 pub use kernel::{Forgetting, Kernel, NoKernel};
 pub use larkfs_meta::{
     ACCESS_ACL, Attr, CAPABILITY_XATTR, Caller, Capability, Entry, Kind, Lock, LockFamily, LockOwner,
-    MappedIds, Name, NewInode, Refusal, Revocation, SetAttr, Unlinked, XattrMode, Xattrs,
+    MappedIds, Name, NewInode, Refusal, Revocation, SetAttr, Unlinked, WriteMode, XattrMode, Xattrs,
 };
 pub use session::MOVES_ANNOUNCED_FOR;
 pub use types::{Access, Allocate, DirEntry, Handle, Place, Saving, Seek, Usage};

@@ -87,8 +87,6 @@ impl Locks {
         let mut told = Ok(());
         if starts_afresh {
             opened.failure.set(None);
-            // It may have been a child that heard, so the owner is told too if writes were dropped.
-            told = self.session.tell_fsync(&opened);
         }
         let was_lost = opened.file().locks.borrow().of(owner).map(|holding| holding.is_lost);
         let unlocked = self.unlock_if_held(opened.clone(), owner, range).await;
@@ -97,7 +95,7 @@ impl Locks {
         if !has_heard && was_lost.is_some_and(|was_lost| was_lost || has_failed) {
             told = Err(Error::LockLost);
         }
-        self.files.lost.tell_unlock(&opened).and(told).and(unlocked)
+        told.and(unlocked)
     }
 
     /// Takes its place among the file's changes of locks before it first waits. The kernel gives a dead owner's identity
@@ -273,7 +271,7 @@ impl Locks {
         if mapped.is_empty() {
             return written;
         }
-        join_all(mapped.iter().map(|file| self.writer.collect_stores(file.ino))).await;
+        join_all(mapped.iter().map(|file| self.session.collect_stores(file.ino))).await;
         written.and(self.save_writes_of(user, locked, is_going).await)
     }
 

@@ -12,7 +12,7 @@ use larkfs_meta::{
 };
 
 use self::predict::Predictor;
-use crate::files::{Open, OpenFiles};
+use crate::files::{File, Open, OpenFiles};
 use crate::session::{Page, Session, inode_in};
 use crate::{Error, Result};
 
@@ -65,10 +65,20 @@ impl Metadata {
             }
         }
         let Open { file, .. } = &self.files.count_open(ino);
-        let _no_commit = file.hold_commits().await;
-        let mut attr = self.session.newest(self.inode(ino, None).await?.attr);
-        file.buffer.borrow().count_into(&mut attr);
-        Ok(attr)
+        loop {
+            file.await_verdict().await;
+            let _no_commit = file.hold_commits().await;
+            let attr = self.session.newest(self.inode(ino, None).await?.attr);
+            if !file.awaits_verdict() {
+                return Ok(self.counting_writes(file, attr));
+            }
+        }
+    }
+
+    fn counting_writes(&self, file: &File, mut attr: Attr) -> Attr {
+        let host = self.session.host();
+        file.buffer.borrow().count_into(&mut attr, host.wall_clock(), host.now());
+        attr
     }
 
     /// The attributes that a change has returned, with the writes that have been buffered since.
@@ -84,10 +94,9 @@ impl Metadata {
         let Open { file, .. } = &self.files.count_open(ino);
         loop {
             let commits = file.commits.get();
-            let mut attr = self.inode(ino, None).await?.attr;
+            let attr = self.inode(ino, None).await?.attr;
             if file.commits.get() == commits {
-                file.buffer.borrow().count_into(&mut attr);
-                return Ok(attr);
+                return Ok(self.counting_writes(file, attr));
             }
         }
     }

@@ -15,12 +15,12 @@ use std::time::Duration;
 use larkfs_base::{Ino, Rope, Segment};
 use larkfs_cache::{Cache, Location};
 use larkfs_host::{Budget, Work};
-use larkfs_meta::{Data, Found, INLINE_BYTES_MAX, Purpose, Query, Refusal, SegmentState};
+use larkfs_meta::{Data, Found, INLINE_BYTES_MAX, Purpose, Query, Refusal, SegmentState, WriteMode};
 use larkfs_store::{Depth, census};
 
 use self::next_files::Sequences;
 pub(crate) use self::plan::Plan;
-use crate::files::buffer::Paint;
+use crate::files::edit::Paint;
 use crate::files::{File, OpenFile, OpenFiles};
 use crate::metadata::Metadata;
 use crate::session::{Session, inode_in};
@@ -107,7 +107,7 @@ impl Reader {
         // A program that is shown a hole where it has just been shown data may take that for the end of the file.
         let was_called_data = opened.assumed_data_at.take() == Some(offset) && to == Seek::Hole;
         // Stores to a mapping may have filled a hole.
-        self.writer.collect_stores(ino).await;
+        self.session.collect_stores(ino).await;
         // Holes among unsaved writes are not worth waiting for room. It is always right to call them data.
         if was_called_data
             || self.session.host().timeout(SEEK_PATIENCE, self.writer.commit_writes(ino)).await != Ok(Ok(()))
@@ -143,6 +143,7 @@ impl Reader {
     /// cannot be, what lies before them can still be read.
     async fn place_appends(&self, file: &File, read_end: u64) -> Result<()> {
         if self.has_appends(file)
+            && !self.is_sole_writer(file)
             && let Err(error) = self.writer.commit_writes(file.ino).await
             && self.has_appends(file)
             && read_end > self.metadata.inode(file.ino, None).await?.attr.size
@@ -153,7 +154,11 @@ impl Reader {
     }
 
     fn has_appends(&self, file: &File) -> bool {
-        file.buffer.borrow().batches.iter().any(|batch| batch.has_appends())
+        file.buffer.borrow().has_appends()
+    }
+
+    fn is_sole_writer(&self, file: &File) -> bool {
+        file.tenure.token() == Some(WriteMode::Write) || self.session.covers_pages(file)
     }
 
     async fn read_as(
@@ -168,13 +173,22 @@ impl Reader {
         let (mut pause, mut failures, mut failed) = (Duration::ZERO, 0, None);
         loop {
             let fetching = if failed.is_some() { Fetching::WithEachAnswer } else { Fetching::Afterwards };
+            if destination == Destination::Caller {
+                file.await_verdict().await;
+            }
             let plan = match destination {
-                Destination::Caller => {
+                // Unlike other writes, an append would show twice if it were painted over its own commit.
+                Destination::PageCache if !self.has_appends(file) => {
+                    self.plan(file, range.clone(), fetching).await?
+                }
+                _ => {
                     let _no_commit = file.hold_commits().await;
                     self.plan(file, range.clone(), fetching).await?
                 }
-                Destination::PageCache => self.plan(file, range.clone(), fetching).await?,
             };
+            if destination == Destination::Caller && file.awaits_verdict() {
+                continue;
+            }
             if pause.is_zero() {
                 self.read_ahead(opened, &plan);
             }
@@ -234,10 +248,11 @@ impl Reader {
     }
 
     fn paint_buffer(&self, file: &File, mut plan: Plan, range: &Range<u64>) -> Plan {
-        let size = file.buffer.borrow().paint(plan.file_size, range, |range, bytes| {
-            self.session.host().charge(Work::RecordsWritten(1));
-            plan.paint(range, bytes)
-        });
+        let size =
+            file.buffer.borrow().paint(plan.file_size, range, self.is_sole_writer(file), |range, bytes| {
+                self.session.host().charge(Work::RecordsWritten(1));
+                plan.paint(range, bytes)
+            });
         plan.set_file_size(range, size);
         plan
     }

@@ -13,7 +13,7 @@
 //! | `size_notices` | Telling the kernel that an open file has grown. |
 //! | `openers` | Making sure that a manager knows of an open file before it deletes the file. |
 //! | `lock_users` | Telling which changes rely on which locks. |
-//! | `writer_lists` | Telling other nodes that this one may have unsaved writes to a file, or has lost some. |
+//! | `file_tokens` | Getting the token for an open file's pages, and giving up that and its writer's. |
 //! | `fence` | Dropping a file's unsaved writes, and failing its handles. |
 //! | `reclaim` | Asking for locks again after the lease has ended, and losing them. |
 //! | `displaced` | Keeping out the late changes of a lock's former holder. |
@@ -23,6 +23,7 @@ mod cached;
 mod calls;
 mod displaced;
 mod fence;
+mod file_tokens;
 mod invalidations;
 mod lock_users;
 mod openers;
@@ -32,7 +33,6 @@ mod size_notices;
 mod sweep;
 mod token_map;
 mod tokens;
-mod writer_lists;
 
 use std::cell::{Cell, OnceCell, RefCell};
 use std::collections::{BTreeMap, BTreeSet};
@@ -44,7 +44,7 @@ use futures::{StreamExt, stream};
 use larkfs_base::{Ino, LeaseId, ShardId};
 use larkfs_host::{Host, Signal};
 use larkfs_map::{HeldLease, View};
-use larkfs_meta::{ListShown, Router, Serial, Token, WriterId};
+use larkfs_meta::{ListShown, Router, Serial, Token};
 
 use self::calls::ShardSession;
 pub(crate) use self::calls::{Order, Waiter, inode_in};
@@ -52,7 +52,6 @@ use self::invalidations::PendingInvalidations;
 pub use self::sweep::MOVES_ANNOUNCED_FOR;
 pub(crate) use self::tokens::Page;
 use self::tokens::Tokens;
-pub(crate) use self::writer_lists::Listing;
 use crate::Kernel;
 use crate::files::{OpenFiles, User};
 
@@ -60,7 +59,7 @@ use crate::files::{OpenFiles, User};
 const OWNERS_RENEWED_AT_ONCE: usize = 16;
 
 /// The answer that a recall is going to get.
-type RecallAnswer = Shared<oneshot::Receiver<Vec<Ino>>>;
+type RecallAnswer = Shared<oneshot::Receiver<Vec<Token>>>;
 
 /// A handle on the session. Its clones share one state.
 #[derive(Clone)]
@@ -122,10 +121,7 @@ impl Session {
         });
         let session = Session(state);
         let (holder, opener) = (session.clone(), session.clone());
-        view.rpc().serve(move |_, recall| {
-            let still_read = holder.clone().answer_recall(recall);
-            async move { still_read.await.into_iter().map(Token::Size).collect() }
-        });
+        view.rpc().serve(move |_, recall| holder.clone().answer_recall(recall));
         view.rpc().serve(move |_, which| opener.clone().answer_which_open(which));
         let opener = session.clone();
         view.rpc().serve(move |_, list| opener.clone().answer_list_open(list));
@@ -165,7 +161,7 @@ impl Session {
         F: Future<Output = T> + 'static,
     {
         let waiting = Rc::new(());
-        self.run_detached(work(Waiter(Rc::downgrade(&waiting)))).await
+        self.run_detached(work(Waiter::new(Rc::downgrade(&waiting)))).await
     }
 
     /// Returns the lease, if it is valid at this instant. If the lease has changed, this first drops every token that
@@ -173,10 +169,10 @@ impl Session {
     pub fn sync_lease(&self) -> Option<HeldLease> {
         let latest = self.0.view.lease().map(|lease| lease.id);
         if self.0.lease.replace(latest) != latest {
-            self.let_go_of_all();
+            self.let_go_of_shards(false);
             self.0.shards.borrow_mut().values_mut().for_each(|state| state.last_call = None);
             self.reclaim_locks();
-            self.0.files.all().iter().for_each(|file| file.changed.notify());
+            self.strand_files();
             if latest.is_some() {
                 self.follow_sizes_anew();
                 self.renew_owners();
@@ -200,20 +196,6 @@ impl Session {
     /// The lease under which tokens and locks are held, as of the last [`Session::sync_lease`]. It may have lapsed.
     pub fn lease(&self) -> Option<LeaseId> {
         self.0.lease.get()
-    }
-
-    /// How this process appears among a file's writers. `None` until it has sent a change.
-    pub fn writer_id(&self) -> Option<WriterId> {
-        self.0.run.get().map(|&run| WriterId { node: self.0.view.me(), run })
-    }
-
-    pub fn may_have_pages(&self, ino: Ino) -> bool {
-        self.pages_held_since(ino).is_some() || self.is_dropping_pages(ino)
-    }
-
-    /// Whether the kernel may have pages of the file that a mapping could make dirty.
-    pub fn may_have_stores(&self, ino: Ino) -> bool {
-        self.may_have_pages(ino) && self.0.files.may_be_mapped_for_writing(ino)
     }
 
     /// With no lease, this node was not told if a file that is open here was given away.

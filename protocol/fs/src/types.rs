@@ -25,6 +25,8 @@ impl Access {
 #[derive(Debug, Clone, Copy, PartialEq, Eq)]
 pub enum Saving {
     Later,
+    /// The kernel may have split a write here. The next piece goes into the same commit, if it comes soon.
+    WithNext,
     /// For `O_DSYNC`. If it succeeds, this write and the file's earlier ones are saved. If it fails, it has done nothing.
     Now,
 }

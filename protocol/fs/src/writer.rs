@@ -1,15 +1,21 @@
 //! Writing: bytes wait in the file's buffer, stream out as segments, and are then committed (`commit.rs`).
 //!
 //! Bytes stay in the buffer until a commit is answered. On a full cluster they stay for as long as the handles that
-//! wrote them are open, while writes and flushes fail. If they are ever given up (`give_up.rs`), those handles fail
-//! from then on, and the file enters the record of lost writes.
+//! wrote them are open, while writes and flushes fail. If they are ever given up, the file is fenced.
+//!
+//! | File | Mechanism |
+//! |---|---|
+//! | `committer` | Deciding which call each file makes next. |
+//! | `token` | The writer's token and mark. |
+//! | `commit` | Commits and truncations. |
+//! | `tentative` | Changes that are saved before their calls return. |
+//! | `stores` | Stores to mappings. |
 
 mod commit;
-mod give_up;
-mod others;
-mod stamps;
+mod committer;
 mod stores;
 mod tentative;
+mod token;
 
 use std::cell::{Cell, RefCell};
 use std::collections::BTreeSet;
@@ -18,17 +24,17 @@ use std::rc::Rc;
 use std::time::Duration;
 
 use futures::future::{Either, join_all, select};
-use larkfs_base::{Bytes, Ino, Instant, KIB, MIB, SEGMENT_BYTES_MAX};
+use larkfs_base::{Bytes, Ino, Instant, KIB, MIB, Rope, SEGMENT_BYTES_MAX};
 use larkfs_cache::Cache;
 use larkfs_host::{Budget, Class, Permit};
 use larkfs_log::{Log, SaveError};
-use larkfs_meta::{FILE_BYTES_MAX, Refusal, Revocation, SaveAbandoned};
+use larkfs_meta::{Change, FILE_BYTES_MAX, Found, LossMark, Marking, Query, Refusal, Revocation, WriteMode};
 
-pub(crate) use self::others::Lack;
-use crate::files::buffer::{Batch, Edit, Stage};
-use crate::files::{File, OpenFile, OpenFiles, User};
+use crate::files::buffer::{Batch, Call, Stage};
+use crate::files::edit::Edit;
+use crate::files::{Activity, File, OpenFile, OpenFiles, User};
 use crate::metadata::Metadata;
-use crate::session::Session;
+use crate::session::{Order, Session};
 use crate::traffic::Traffic;
 use crate::{Allocate, Error, Handle, Place, Result, Saving, Usage};
 
@@ -39,6 +45,12 @@ const WRITE_CHARGE_BYTES_MIN: usize = 256;
 /// The least that a write counts for if it starts an edit of its own. Every read of the file goes through all of its
 /// edits in one step, and this keeps their number to 16,384.
 const EDIT_CHARGE_BYTES_MIN: usize = 8 * KIB;
+/// A file whose pages are being dropped may buffer this much beyond the bound. The files that hold the room may be waiting
+/// for a node that is waiting for this drop.
+const DROP_OVERDRAFT_BYTES: usize = 2 * MIB;
+/// See [`Saving::WithNext`].
+const NEXT_PIECE_BYTES_MAX: usize = MIB;
+const NEXT_PIECE_WAIT: Duration = Duration::from_millis(250);
 const STUCK_RETRY_PAUSE: Duration = Duration::from_millis(250);
 
 /// Buffers writes, and saves them.
@@ -56,7 +68,7 @@ pub(crate) struct Writer {
 /// The writes that are buffered on this node.
 struct Dirty {
     bytes: Budget,
-    /// The files that have a task committing their writes.
+    /// The files that have a committer.
     files: RefCell<BTreeSet<Ino>>,
     writers_waiting: Cell<usize>,
     /// Nothing will save a buffered write any more, so each write is saved before it returns.
@@ -84,7 +96,7 @@ impl Writer {
             lacks_metadata_room: Cell::new(false),
             last_saved: Cell::default(),
         };
-        let writer = Writer {
+        Writer {
             files: files.clone(),
             session: session.clone(),
             metadata: metadata.clone(),
@@ -92,12 +104,7 @@ impl Writer {
             cache: cache.clone(),
             traffic: traffic.clone(),
             dirty: Rc::new(dirty),
-        };
-        let saver = writer.clone();
-        session.view().rpc().serve(move |_, save| saver.clone().answer_save_writes(save));
-        session.view().rpc().serve(|_, SaveAbandoned(_)| std::future::ready(()));
-        session.host().spawn(writer.clone().keep_record_short());
-        writer
+        }
     }
 
     /// Whether the cluster has too little room to take more writes or files.
@@ -118,34 +125,47 @@ impl Writer {
         revoke: Revocation,
         saving: Saving,
     ) -> Result<()> {
-        let (file, user) = (self.writable(handle)?, self.files.opened(handle)?.user);
-        if data.is_empty() {
-            return Self::check_bounds(place, &data);
-        }
-        let ends_commit = matches!(place, Place::At(offset)
-            if self.files.opened(handle)?.log_frames.borrow_mut().note_write(offset, &data));
-        let saving = if ends_commit && saving == Saving::Later { Saving::Now } else { saving };
-        self.check_space(&file)?;
-        let needs_listing = saving == Saving::Later && self.may_buffer();
-        let stay = if needs_listing { Some(self.session.get_listed(&file).await) } else { None };
-        // Dirty pages that are being dropped hold older stores, which must not land on top of this write.
-        self.session.wait_for_pages(file.ino).await;
+        let (file, opened) = (self.writable(handle)?, self.files.opened(handle)?);
+        let set_aside = opened.room.take();
         Self::check_bounds(place, &data)?;
-        let room = self.wait_for_room(&file, self.charge(&file, place, &data)).await?;
-        self.writable(handle)?;
-        if !needs_listing || !self.may_buffer() {
-            drop(stay);
-            self.traffic.count("client_written_bytes", file.ino, data.len());
-            self.commit_or_take_back(&file, user, [Edit::Put(place, data.into())], room, revoke).await?;
-        } else {
-            self.buffer_data(&file, Some(handle), user, Edit::Put(place, data.into()), room, revoke);
+        if data.is_empty() {
+            return Ok(());
         }
-        self.files.note_write(&file);
-        self.session.drop_pages(file.ino).await;
+        let ends_commit =
+            matches!(place, Place::At(offset) if opened.log_frames.borrow_mut().note_write(offset, &data));
+        self.check_space(&file)?;
+        let charge = self.charge(&file, place, &data);
+        let room = match self.dirty.bytes.try_take(charge).or(set_aside) {
+            Some(room) => Some(room),
+            None => self.wait_for_room(&file, charge).await?,
+        };
+        self.acquire_write(handle, if place == Place::End { WriteMode::Append } else { WriteMode::Write })
+            .await?;
+        let edit = Edit::Put(place, data.into());
+        if saving == Saving::Now || ends_commit || !self.may_buffer() {
+            self.traffic.count("client_written_bytes", file.ino, edit.bytes());
+            self.commit_or_take_back(&file, Call::default(), opened.user, [edit], room, revoke).await?;
+            return Ok(());
+        }
+        if saving == Saving::WithNext && file.buffer.borrow().is_full_for(edit.bytes() + NEXT_PIECE_BYTES_MAX)
+        {
+            self.seal(&file);
+        }
+        self.buffer_data(&file, Some(handle), opened.user, edit, room, revoke);
+        if let Some(batch) = file.buffer.borrow_mut().open_batch().filter(|_| saving == Saving::WithNext) {
+            batch.awaits_piece_until = Some(self.session.host().now() + NEXT_PIECE_WAIT);
+        }
         Ok(())
     }
 
-    /// From then on every write is saved before it is answered. So the node need not be listed, and must not end while it is.
+    pub async fn set_room_aside(&self, handle: Handle, bytes: usize) -> Result<()> {
+        let opened = self.files.opened(handle)?;
+        drop(opened.room.take());
+        opened.room.set(self.wait_for_room(opened.file(), bytes.max(EDIT_CHARGE_BYTES_MIN)).await?);
+        Ok(())
+    }
+
+    /// From then on every write is saved before it is answered, and leaves no mark behind.
     pub fn is_stopping(&self) -> bool {
         self.dirty.is_stopping.get()
     }
@@ -155,7 +175,6 @@ impl Writer {
     fn may_buffer(&self) -> bool {
         !self.is_stopping()
             && !self.dirty.lacks_metadata_room.get()
-            && !self.files.lost.is_crowded()
             && self.log.expects_room_for(self.dirty.bytes.in_use())
     }
 
@@ -169,7 +188,7 @@ impl Writer {
         if !how.zero && range.end - range.start > self.statfs().free_bytes {
             return Err(Error::NoSpace);
         }
-        self.session.wait_for_pages(self.writable(handle)?.ino).await;
+        self.acquire_write(handle, WriteMode::Write).await?;
         let file = self.writable(handle)?;
         // As on a local disk, even a call that changes no byte sets the file's times and takes its privileges.
         let edits = [
@@ -178,31 +197,37 @@ impl Writer {
         ];
         self.commit_or_take_back(
             &file,
+            Call::default(),
             self.files.opened(handle)?.user,
             edits.into_iter().flatten(),
             None,
             how.revoke,
         )
         .await?;
-        self.session.drop_pages(file.ino).await;
         Ok(())
     }
 
     pub async fn fsync(&self, handle: Handle) -> Result<()> {
         let opened = self.files.opened(handle)?;
         let saved = self.flush(handle).await;
-        let told = self.session.tell_fsync(&opened);
-        opened.check().and(saved).and(told)?;
-        if !self.asks_about_others(&opened) {
+        opened.check().and(saved)?;
+        let ino = opened.file().ino;
+        if !self.asks_about_others(&opened) || self.gather_writes(ino).await?.is_none_or(|it| it.is_reported)
+        {
             return Ok(());
         }
-        self.session.await_marks(opened.file()).await;
-        if self.gather_writes(opened.file().ino).await? == Lack::Unreported {
-            self.session.mark_loss_as_reported(opened.file());
-            self.session.await_marks(opened.file()).await;
-            return Err(Error::WritesLost);
+        let report = Order::new(ino.shard(), Change::Mark { ino, marking: Marking::Report }, Vec::new());
+        let session = self.session.clone();
+        self.session.run_detached(async move { session.submit(report).await }).await;
+        Err(Error::WritesLost)
+    }
+
+    /// Has other nodes save their writes to the file, and says whether it may still lack any.
+    pub async fn gather_writes(&self, ino: Ino) -> Result<Option<LossMark>> {
+        match self.session.ask(Query::Drain { ino }).await.outcome? {
+            Found::Loss(loss) => Ok(loss),
+            _ => Err(Refusal::Invalid.into()),
         }
-        Ok(())
     }
 
     /// One node's crash must not fail every healthy writer of a shared file. Nor must it fail a database, which takes its
@@ -216,22 +241,14 @@ impl Writer {
     /// the descriptor is closed by `exit` or `exec`.
     pub async fn flush(&self, handle: Handle) -> Result<()> {
         let opened = self.files.opened(handle)?;
-        let committed = self.commit_writes(opened.file().ino).await;
-        self.session.wait_for_pages(opened.file().ino).await;
-        opened.failure.get().map_or(committed, Err)?;
-        self.session.leave_list(opened.file()).await;
-        Ok(())
+        let saved = self.finish(opened.file()).await;
+        opened.failure.get().map_or(saved, Err)
     }
 
     pub async fn flush_all(&self) -> Result<()> {
         self.dirty.is_stopping.set(true);
         self.collect_all_stores().await;
-        let save = async |file: Rc<File>| {
-            let saved = self.commit_writes(file.ino).await;
-            self.session.leave_list(&file).await;
-            saved
-        };
-        join_all(self.files.all().into_iter().map(save)).await.into_iter().collect()
+        join_all(self.files.all().iter().map(|file| self.finish(file))).await.into_iter().collect()
     }
 
     pub fn last_saved(&self) -> Instant {
@@ -239,7 +256,7 @@ impl Writer {
     }
 
     pub fn files_with_writes(&self) -> Vec<Ino> {
-        self.dirty.files.borrow().iter().copied().collect()
+        self.dirty.files.borrow().iter().copied().filter(|&ino| self.files.has_writes(ino)).collect()
     }
 
     /// For a call whose result reaches its program.
@@ -287,7 +304,9 @@ impl Writer {
         self.hurry();
         let mut room = std::pin::pin!(self.dirty.bytes.take(bytes));
         loop {
-            let dropping = std::pin::pin!(self.session.until_dropping_pages(file.ino));
+            let dropping = std::pin::pin!(file.changed.wait_until(|| {
+                file.tenure.is(Activity::DroppingPages) && file.buffer.borrow().bytes() < DROP_OVERDRAFT_BYTES
+            }));
             match self.session.host().timeout(STUCK_RETRY_PAUSE, select(room.as_mut(), dropping)).await {
                 Ok(Either::Left((room, _))) => return Ok(Some(room)),
                 Ok(Either::Right(_)) => return Ok(None),
@@ -321,41 +340,34 @@ impl Writer {
         revoke: Revocation,
     ) {
         self.traffic.count("client_written_bytes", file.ino, edit.bytes());
-        file.writes.update(|writes| writes + 1);
-        // Its time stands for the earlier stores that have changed no byte.
-        file.stamps_done.set(file.stamps_owed.get());
-        self.session.note_use(file);
-        file.emptyings_at_write.set(self.session.cached_inode(file.ino, None).map(|it| it.attr.emptyings));
-        file.lease_at_write.set(self.session.view().valid_lease().map(|it| it.id));
+        file.note_write();
         let is_store = matches!(edit, Edit::Stores(_));
         let is_of_other_kind =
             file.buffer.borrow_mut().open_batch().is_some_and(|it| it.stores().is_some() != is_store);
         if is_of_other_kind || file.buffer.borrow().is_full_for(edit.bytes()) {
             self.seal(file);
         }
-        let (host, opens_batch) = (self.session.host(), file.buffer.borrow_mut().open_batch().is_none());
-        file.buffer.borrow_mut().push(edit, room, revoke, host.now(), host.wall_clock());
-        if let Some(batch) = file.buffer.borrow_mut().open_batch() {
-            batch.handles.extend(handle);
-            batch.users.extend(users);
-        }
-        if file.buffer.borrow().is_full_for(1) {
+        let mut buffer = file.buffer.borrow_mut();
+        let opens_batch = buffer.open_batch().is_none();
+        let batch = buffer.push(edit, self.session.host().now());
+        let is_overdue =
+            batch.awaits_piece_until.take().is_some() && batch.seal_time <= self.session.host().now();
+        batch.revoke = batch.revoke.max(revoke);
+        batch.room.extend(room);
+        batch.handles.extend(handle);
+        batch.users.extend(users);
+        drop(buffer);
+        if is_overdue || file.buffer.borrow().is_full_for(1) {
             self.seal(file);
         }
-        self.start_committing(file);
         if opens_batch {
+            self.start_committer(file);
             file.changed.notify();
         }
     }
 
-    fn start_committing(&self, file: &File) {
-        if self.dirty.files.borrow_mut().insert(file.ino) {
-            self.session.host().spawn(self.clone().keep_committing(self.files.count_open(file.ino)));
-        }
-    }
-
     /// Closes the open batch to further writes, and begins to save it.
-    pub fn seal(&self, file: &Rc<File>) {
+    fn seal(&self, file: &Rc<File>) {
         if let Some(batch) = file.buffer.borrow_mut().open_batch() {
             self.start_saving(file, batch);
             file.changed.notify();
@@ -363,44 +375,35 @@ impl Writer {
     }
 
     fn start_saving(&self, file: &Rc<File>, batch: &mut Batch) {
-        let has_stores = batch.stores().is_some();
-        if !has_stores && !batch.needs_segment() {
-            batch.stage = Stage::Ready(None);
-            return;
+        batch.stage = if batch.stores().is_some() && batch.merged.is_none() {
+            Stage::Unmerged
+        } else if batch.needs_segment() {
+            let store = self.clone().store(file.clone(), batch.number, batch.data());
+            Stage::Saving { _task: self.session.host().spawn_scoped(store) }
+        } else {
+            Stage::Ready(None)
+        };
+    }
+
+    /// Stores a batch's bytes as a segment, however long room may take.
+    async fn store(self, file: Rc<File>, number: u64, data: Rope) {
+        let _slot = file.saving.take(1).await;
+        loop {
+            let outcome = self.log.save(file.ino.shard(), data.clone(), Class::Save, &file.seniority).await;
+            file.changed.notify();
+            {
+                let mut buffer = file.buffer.borrow_mut();
+                let Some(batch) = buffer.batch(number) else { return };
+                batch.stuck = outcome.as_ref().err().map(|error| match error {
+                    SaveError::NoSpace => Error::NoSpace,
+                    SaveError::TooFewNodes => Error::TooFewNodes,
+                });
+                if let Ok(saved) = outcome {
+                    batch.stage = Stage::Ready(Some(saved));
+                    return;
+                }
+            }
+            self.session.host().sleep(STUCK_RETRY_PAUSE).await;
         }
-        let (writer, file, number) = (self.clone(), file.clone(), batch.number);
-        let _task = self.session.host().spawn_scoped(async move {
-            if has_stores {
-                writer.prepare_round(&file, number).await;
-            }
-            let data = match file.buffer.borrow_mut().batch(number) {
-                Some(batch) if batch.needs_segment() => batch.data(),
-                Some(batch) => {
-                    batch.stage = Stage::Ready(None);
-                    return file.changed.notify();
-                }
-                None => return,
-            };
-            let _slot = file.saving.take(1).await;
-            loop {
-                let outcome =
-                    writer.log.save(file.ino.shard(), data.clone(), Class::Save, &file.seniority).await;
-                file.changed.notify();
-                {
-                    let mut buffer = file.buffer.borrow_mut();
-                    let Some(batch) = buffer.batch(number) else { return };
-                    batch.stuck = outcome.as_ref().err().map(|error| match error {
-                        SaveError::NoSpace => Error::NoSpace,
-                        SaveError::TooFewNodes => Error::TooFewNodes,
-                    });
-                    if let Ok(saved) = outcome {
-                        batch.stage = Stage::Ready(Some(saved));
-                        return;
-                    }
-                }
-                writer.session.host().sleep(STUCK_RETRY_PAUSE).await;
-            }
-        });
-        batch.stage = Stage::Saving { _task };
     }
 }

@@ -66,10 +66,11 @@ pub enum Marking {
     Renew,
     /// It has saved all that it wrote.
     Clear,
-    /// It has dropped writes. That counts only if its mark is still there, since the file has otherwise been made anew.
-    Lost,
-    /// A user has been told that the file may lack writes, and takes it as it is.
-    Accept,
+    /// It has dropped writes. That does not count if its mark has gone and they were overtaken, since the file has then
+    /// been made anew.
+    Lost(Basis),
+    /// An `fsync` has said that the file may lack writes. Whoever writes it next is taken to be mending it.
+    Report,
 }
 
 /// A [`Submit`] that may wait for other nodes' commits. A node works on only so many requests of each method at once, so

@@ -18,10 +18,15 @@ impl State<'_> {
         self.marks(ino).any(|it| it == lease)
     }
 
-    /// Fails if the file has lost writes, or has a writer that is away.
+    /// One mark for all of the file's lost writes, and its writers that are away.
+    pub fn loss_of_writes(self, ino: Ino) -> Option<LossMark> {
+        let writers = self.writers(ino);
+        let away = writers.listed.iter().filter(|it| !self.is_on_roll(it.lease)).map(|it| it.mark);
+        away.chain(writers.loss).min_by_key(|mark| mark.is_reported)
+    }
+
     pub fn check_is_whole(self, ino: Ino) -> Result<(), Refusal> {
-        let is_whole = self.writers(ino).loss.is_none() && self.marks(ino).all(|it| self.is_on_roll(it));
-        is_whole.then_some(()).ok_or(Refusal::WritesLost)
+        self.loss_of_writes(ino).map_or(Ok(()), |_| Err(Refusal::WritesLost))
     }
 }
 
@@ -37,21 +42,21 @@ impl Draft<'_> {
         let mut writers = self.state().writers(ino);
         let was_marked = writers.listed.iter().any(|it| it.id() == own.id());
         // An earlier process of the node will never come back for its mark.
-        let has_crashed = writers.listed.iter().any(|it| it.lease.node == lease.node && it.run != run);
-        if has_crashed || was_marked && marking == Marking::Lost {
-            writers.loss = Some(LossMark::default());
-        }
+        let crashed = writers.listed.iter().filter(|it| it.lease.node == lease.node && it.run != run);
+        writers.loss = crashed.map(|it| it.mark).chain(writers.loss).min_by_key(|mark| mark.is_reported);
         writers.listed.retain(|it| it.lease.node != lease.node);
         match marking {
             Marking::Set(_) => writers.listed.push(own),
-            Marking::Renew | Marking::Accept => writers.listed.extend(was_marked.then_some(own)),
-            Marking::Clear | Marking::Lost => {}
-        }
-        if marking == Marking::Accept {
-            writers.loss = None;
-            writers.listed.retain(|it| self.state().is_on_roll(it.lease));
+            Marking::Renew | Marking::Report => writers.listed.extend(was_marked.then_some(own)),
+            Marking::Lost(basis) if was_marked || self.state().check_basis(ino, basis).is_ok() => {
+                writers.loss = Some(LossMark::default())
+            }
+            Marking::Clear | Marking::Lost(_) => {}
         }
         self.change_writers(ino, |stored| *stored = writers);
+        if marking == Marking::Report {
+            self.change_marks(ino, |mark| Some(LossMark { is_reported: true, ..mark }));
+        }
         Ok(attr)
     }
 

@@ -51,7 +51,7 @@ impl Vfs {
     /// A `WRITE` with `FUSE_WRITE_CACHE`. It must not be dropped, and must be first polled before any later request is.
     pub async fn write_back(&self, vnode: Vnode, fh: Fh, offset: u64, data: Bytes) -> Result<()> {
         let handle = self.handles.resolve(fh).await?;
-        let old = self.client.fill_pages(handle, offset, data.len()).await?.to_bytes();
+        let old = self.client.read_pages(handle, offset, data.len()).await?.to_bytes();
         Ok(self.client.write_stores(vnode.ino(), offset, old.clone(), data.slice(..old.len())).await?)
     }
 

@@ -1,40 +1,40 @@
-//! A program that gives a file a new name takes it to be whole. So the file's buffered writes are saved first,
-//! and the change fails if some have been lost here (`files/lost_writes.rs`) or on another node (`writer/others.rs`).
+//! A program that gives a file a new name takes it to be whole. So this node first saves its writes to the file, or tells
+//! the manager that it has lost some. The manager has the other nodes do the same, and then judges.
+
+use std::cell::RefCell;
+use std::collections::VecDeque;
+use std::time::Duration;
 
 use futures::future::join_all;
-use larkfs_base::Ino;
+use larkfs_base::{Ino, Instant};
 use larkfs_meta::{Entry, Kind, Name};
 
 use super::Changes;
-use crate::writer::Lack;
 use crate::{Error, Result};
 
-impl Changes {
-    /// Returns the error that the `rename` must give rather than replace anything, if there is one.
-    pub(super) async fn vouch_for_name(&self, dir: Ino, name: &Name) -> Result<Option<Error>> {
-        // The `rename` itself says what is wrong with a name.
-        match self.metadata.entry(dir, name).await.map_or(None, |(entry, _)| entry) {
-            Some(Entry { kind: Kind::Directory, .. }) => {
-                self.save_open_files().await;
-                Ok(None)
-            }
-            Some(Entry { ino, .. }) => self.vouch_for_file(ino).await.map(|()| self.files.lost.error(ino)),
-            None => Ok(None),
-        }
-    }
+const REFUSALS_MAX: usize = 64;
+/// A program that copies when its `rename` fails has begun to by then.
+const REFUSAL_AGE_MAX: Duration = Duration::from_secs(10);
 
-    /// The same for the writes of other nodes, once the file's manager has said that there may be some.
-    pub(super) async fn vouch_for_others(&self, ino: Ino) -> Result<Option<Error>> {
-        // An `fsync` here may just have reported a loss.
-        if let Some(file) = self.files.file(ino) {
-            self.session.await_marks(&file).await;
+/// The renames that have lately been refused here because their files lacked writes.
+#[derive(Default)]
+pub(super) struct RefusedRenames(RefCell<VecDeque<RefusedRename>>);
+
+struct RefusedRename {
+    part: Ino,
+    saved: Ino,
+    at: Instant,
+}
+
+impl Changes {
+    pub(super) async fn vouch_for_name(&self, dir: Ino, name: &Name) -> Result<()> {
+        // The `rename` itself says what is wrong with a name.
+        match self.found_at(dir, name).await {
+            Some(Entry { kind: Kind::Directory, .. }) => self.save_open_files().await,
+            Some(Entry { ino, .. }) => self.vouch_for_file(ino).await?,
+            None => {}
         }
-        match self.writer.gather_writes(ino).await? {
-            Lack::Nothing => Ok(None),
-            Lack::Reported => Ok(Some(Error::WritesLost)),
-            // A free name is no safer than a taken one, since programs first remove the old version or move it aside.
-            Lack::Unreported => Err(Error::WritesLost),
-        }
+        Ok(())
     }
 
     /// A file does not know its directories, so a directory's move saves every file here. Their own handles report failures.
@@ -44,33 +44,39 @@ impl Changes {
     }
 
     pub(super) async fn vouch_for_file(&self, ino: Ino) -> Result<()> {
-        let saved = self.save(ino).await;
-        self.files.lost.tell_naming(ino).and(saved)?;
-        // Or a crash would mark the file, which is whole, if its writes had been saved before this call.
-        if let Some(file) = self.files.file(ino) {
-            self.session.leave_list(&file).await;
-        }
-        Ok(())
+        let Some(file) = self.files.file(ino) else { return Ok(()) };
+        self.session.collect_stores(ino).await;
+        self.writer.finish(&file).await
     }
 
-    async fn save(&self, ino: Ino) -> Result<()> {
-        self.writer.collect_stores(ino).await;
-        self.writer.commit_writes(ino).await?;
-        self.forget_loss_if_made_anew(ino).await;
-        Ok(())
-    }
-
-    /// A job whose writes were dropped here is usually run again elsewhere, into the same file. That run may have lost
-    /// writes too.
-    async fn forget_loss_if_made_anew(&self, ino: Ino) {
-        let Some(emptyings) = self.files.lost.emptyings(ino) else { return };
-        let (open, losses) = (self.files.count_open(ino), self.files.lost.latest());
-        self.session.await_marks(&open.file).await;
-        if self.metadata.getattr(ino).await.is_ok_and(|attr| attr.emptyings != emptyings)
-            && self.writer.gather_writes(ino).await == Ok(Lack::Nothing)
-            && !self.files.has_failed_handle(&open.file)
+    pub(super) async fn note_refused_rename(&self, from: (Ino, &Name), to: (Ino, &Name)) {
+        if let Some((part, saved)) = self.found_at(from.0, from.1).await.zip(self.found_at(to.0, to.1).await)
         {
-            self.files.lost.forget(ino, losses);
+            tracing::warn!(
+                file = ?String::from_utf8_lossy(from.1.as_bytes()),
+                "a file replaces no other, because it may lack writes; make it again, or accept it with `touch`"
+            );
+            let mut refused = self.refused_renames.0.borrow_mut();
+            refused.push_front(RefusedRename {
+                part: part.ino,
+                saved: saved.ino,
+                at: self.session.host().now(),
+            });
+            refused.truncate(REFUSALS_MAX);
         }
+    }
+
+    /// When its `rename` fails, Python's `shutil.move` opens the one file, empties the other, and copies.
+    pub(super) fn check_may_empty(&self, ino: Ino) -> Result<()> {
+        let is_copying = |it: &RefusedRename| {
+            it.saved == ino
+                && self.session.host().now() - it.at < REFUSAL_AGE_MAX
+                && self.files.is_read(it.part)
+        };
+        if self.refused_renames.0.borrow().iter().any(is_copying) { Err(Error::WritesLost) } else { Ok(()) }
+    }
+
+    async fn found_at(&self, dir: Ino, name: &Name) -> Option<Entry> {
+        self.metadata.entry(dir, name).await.ok()?.0
     }
 }

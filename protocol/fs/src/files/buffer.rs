@@ -7,147 +7,33 @@ use std::cell::Cell;
 use std::collections::{BTreeSet, VecDeque};
 use std::ops::Range;
 use std::rc::{Rc, Weak};
+use std::time::Duration;
 
-use larkfs_base::{Bytes, Instant, KIB, MIB, Rope, SEGMENT_BYTES_MAX, Span, Timestamp};
+use larkfs_base::{Instant, KIB, MIB, Rope, SEGMENT_BYTES_MAX, Span, Timestamp};
 use larkfs_host::{Permit, Task};
 use larkfs_log::Saved;
 use larkfs_meta::{
-    Attr, Caller, Data, Extent, INLINE_BYTES_MAX, Revocation, SetAttr, WRITES_PER_COMMIT_MAX, Write,
+    Attr, Caller, Data, INLINE_BYTES_MAX, Revocation, SetAttr, WRITES_PER_COMMIT_MAX, Write, WriteMode,
 };
 
 use super::User;
-use super::stores::{StoredPage, Stores};
+use super::edit::{Edit, Paint};
+use super::stores::Stores;
 use crate::{Error, Handle, Place, Result};
 
+pub(crate) const COMMIT_DELAY: Duration = Duration::from_secs(1);
 /// The link idles until a save's first batch is sealed, so that one is short.
 const FIRST_BATCH_BYTES_MAX: usize = 2 * MIB;
 const EDITS_PER_BATCH_MAX: usize = WRITES_PER_COMMIT_MAX;
-/// Adjacent pieces are copied together while they are smaller than this.
-const PIECE_BYTES_MIN: usize = 16 * KIB;
 /// A larger file's bytes never go into the shard, or a database would end up there page by page.
 const INLINE_FILE_BYTES_MAX: u64 = 16 * KIB as u64;
-
-pub(crate) enum Edit {
-    Put(Place, Pieces),
-    Punch(Range<u64>),
-    GrowTo(u64),
-    /// The only edit of its batch. It is committed as the edits of each [`Round`].
-    Stores(Stores),
-    /// Only in a round: see [`Write::Expect`].
-    Expect(Range<u64>, Vec<Extent>),
-}
-
-/// What an edit shows to a read.
-pub(crate) enum Paint {
-    Bytes(Rope),
-    Hole,
-    /// The stored bytes of a page, from this place in it on.
-    Stores(StoredPage, usize),
-}
-
-/// The part of a batch of stores that one commit publishes.
-#[derive(Default)]
-pub(crate) struct Round {
-    pub edits: Vec<Edit>,
-    /// It has all the batch's pages before this offset.
-    pub end: u64,
-    /// The pages that others have been seen to change.
-    pub busy_pages: BTreeSet<u64>,
-}
-
-impl Round {
-    pub fn expected(&self) -> Vec<(Range<u64>, &[Extent])> {
-        let conditions = self.edits.iter().filter_map(|edit| match edit {
-            Edit::Expect(range, extents) => Some((range.clone(), &extents[..])),
-            _ => None,
-        });
-        conditions.collect()
-    }
-}
-
-pub(crate) struct Pieces {
-    pieces: Vec<Bytes>,
-    pub len: u64,
-}
-
-impl From<Bytes> for Pieces {
-    fn from(bytes: Bytes) -> Pieces {
-        Pieces { len: bytes.len() as u64, pieces: vec![bytes] }
-    }
-}
-
-impl Pieces {
-    fn append(&mut self, more: impl IntoIterator<Item = Bytes>) {
-        for piece in more.into_iter().filter(|piece| !piece.is_empty()) {
-            self.len += piece.len() as u64;
-            match self.pieces.last_mut() {
-                Some(last) if last.len() + piece.len() <= PIECE_BYTES_MIN => {
-                    *last = [&last[..], &piece].concat().into()
-                }
-                _ => self.pieces.push(piece),
-            }
-        }
-    }
-
-    /// Takes off all from `at` on. It walks from the end, which is where most patches fall.
-    fn split_off(&mut self, at: u64) -> Vec<Bytes> {
-        let mut rest = Vec::new();
-        while self.len > at
-            && let Some(mut piece) = self.pieces.pop()
-        {
-            let taken = piece.split_off(piece.len().saturating_sub((self.len - at) as usize));
-            self.pieces.extend((!piece.is_empty()).then_some(piece));
-            self.len -= taken.len() as u64;
-            rest.push(taken);
-        }
-        rest.reverse();
-        rest
-    }
-
-    /// `at` is within these bytes, or just after them.
-    fn write(&mut self, at: u64, more: Pieces) {
-        let rest = self.split_off(at + more.len);
-        self.split_off(at);
-        self.append(more.pieces.into_iter().chain(rest));
-    }
-
-    fn rope(&self) -> Rope {
-        self.pieces.iter().cloned().collect()
-    }
-}
-
-impl Edit {
-    pub fn size_after(&self, size: u64) -> u64 {
-        match self {
-            Edit::Put(Place::At(offset), data) => size.max(offset + data.len),
-            Edit::Put(Place::End, data) => size.saturating_add(data.len),
-            Edit::Put(Place::Within(_), _) | Edit::Punch(_) | Edit::Stores(_) | Edit::Expect(..) => size,
-            Edit::GrowTo(end) => size.max(*end),
-        }
-    }
-
-    fn is_continued_at(&self, place: Place) -> bool {
-        match (self, place) {
-            (Edit::Put(Place::End, _), Place::End) => true,
-            (Edit::Put(Place::At(start), data), Place::At(next))
-            | (Edit::Put(Place::Within(start), data), Place::Within(next)) => {
-                (*start..=*start + data.len).contains(&next)
-            }
-            _ => false,
-        }
-    }
-
-    pub fn bytes(&self) -> usize {
-        match self {
-            Edit::Put(_, data) => data.len as usize,
-            Edit::Stores(stores) => stores.bytes(),
-            Edit::Punch(_) | Edit::GrowTo(_) | Edit::Expect(..) => 0,
-        }
-    }
-}
+/// A commit that is later than this after a `stat` has met a fault. Its true time then matters more than a stable one.
+const SHOWN_TIME_AGE_MAX: Duration = Duration::from_secs(2);
 
 pub(crate) enum Stage {
     Open,
+    /// A batch of stores waits so until it is the first.
+    Unmerged,
     Saving {
         _task: Task,
     },
@@ -155,17 +41,28 @@ pub(crate) enum Stage {
     Ready(Option<Saved>),
 }
 
-/// A change of attributes that shares a commit with the writes before it.
-pub(crate) struct AttachedChange {
-    pub set: SetAttr,
+/// A call that waits for a batch's commit.
+#[derive(Default)]
+pub(crate) struct Call {
+    /// A truncation has a batch to itself. Any other change is made just after the batch's writes.
+    pub set: Option<SetAttr>,
     pub caller: Option<Rc<Caller>>,
-    /// The file's attributes, once the change is durable.
-    pub outcome: Cell<Option<Attr>>,
+    pub outcome: Cell<Option<Result<Attr>>>,
+}
+
+/// A batch of stores, as whole pages.
+pub(crate) struct Merged {
+    pub edits: Vec<Edit>,
+    /// The [`Attr::version`] that the pages' other bytes are from.
+    pub version: u64,
 }
 
 pub(crate) struct Batch {
     pub number: u64,
-    pub begun: Instant,
+    /// When it is sealed, unless it is full or flushed first.
+    pub seal_time: Instant,
+    /// See [`Saving::WithNext`](crate::Saving::WithNext).
+    pub awaits_piece_until: Option<Instant>,
     /// Written to it, including any that were written over since.
     pub bytes: usize,
     pub stage: Stage,
@@ -173,29 +70,26 @@ pub(crate) struct Batch {
     pub stuck: Option<Error>,
     /// Named in a commit that has no answer yet.
     pub sent: bool,
-    pub mtime: Timestamp,
+    /// The file was fenced after it was sent, so it gets no second try.
+    pub fenced: Option<Error>,
     pub revoke: Revocation,
-    /// Comes just after this batch's writes, unless its caller has given up.
-    pub then: Weak<AttachedChange>,
-    /// Those through which its writes were made.
+    pub call: Weak<Call>,
+    /// Its program has not been told that it is written. Nobody sees it, and it is taken back rather than kept waiting.
+    pub is_tentative: bool,
+    /// Those through which its writes were made, and who made them.
     pub handles: BTreeSet<Handle>,
-    /// Whose writes it may hold.
     pub users: BTreeSet<User>,
-    /// If the batch is tentative, where its caller waits for the outcome.
-    pub outcome: Option<Weak<Cell<Option<Result<()>>>>>,
-    /// For a batch of stores: its next commit, and how often in a row that has found its pages changed.
-    pub round: Option<Round>,
-    pub refusals: u32,
+    pub merged: Option<Merged>,
+    /// Its share of the node's bound on dirty bytes.
+    pub room: Vec<Permit>,
     /// Whether the file was small at each of its writes.
     small_file: bool,
     edits: Vec<Edit>,
-    /// Its share of the node's bound on dirty bytes.
-    room: Vec<Permit>,
 }
 
 impl Batch {
     pub fn needs_segment(&self) -> bool {
-        let bytes = self.round.as_ref().map_or(self.bytes, |round| round.edits.iter().map(Edit::bytes).sum());
+        let bytes = self.merged.as_ref().map_or(self.bytes, |it| it.edits.iter().map(Edit::bytes).sum());
         bytes > if self.small_file { INLINE_BYTES_MAX } else { 0 }
     }
 
@@ -207,48 +101,38 @@ impl Batch {
         if let [Edit::Stores(stores)] = &self.edits[..] { Some(stores) } else { None }
     }
 
-    /// Whether it is sealed, and can be saved only once the batches before it have been committed.
-    pub fn awaits_its_turn(&self) -> bool {
-        self.stores().is_some() && !matches!(self.stage, Stage::Open)
+    pub fn is_ready(&self) -> bool {
+        matches!(self.stage, Stage::Ready(_))
     }
 
-    /// Whether its next commit leaves nothing of it.
-    pub fn is_last_round(&self) -> bool {
-        self.stores().is_none_or(|stores| self.round.as_ref().is_some_and(|round| round.end >= stores.end()))
+    pub fn is_saving(&self) -> bool {
+        matches!(self.stage, Stage::Saving { .. })
     }
 
-    /// Takes out the pages that have been committed.
-    pub fn end_round(&mut self) {
-        if let (Some(round), [Edit::Stores(stores)]) = (&mut self.round, &mut self.edits[..]) {
-            stores.0 = stores.0.split_off(&round.end);
-            round.edits.clear();
-        }
-        (self.sent, self.refusals) = (false, 0);
+    pub fn has_lost_its_caller(&self) -> bool {
+        self.is_tentative && self.call.strong_count() == 0
     }
 
-    /// The edits of its next commit.
-    fn outgoing(&self) -> &[Edit] {
-        self.round.as_ref().map_or(&self.edits, |round| &round.edits)
+    /// The size to which it cuts or extends the file.
+    pub fn truncation(&self) -> Option<u64> {
+        self.call.upgrade()?.set?.size
+    }
+
+    /// Whether a program would lose something with it. Stores that have changed no byte only give the file new times.
+    pub fn is_owed(&self) -> bool {
+        !self.is_tentative && self.bytes > 0
     }
 
     pub fn has_appends(&self) -> bool {
-        self.edits.iter().any(|edit| matches!(edit, Edit::Put(Place::End, _)))
+        self.edits.iter().any(Edit::is_append)
     }
 
-    pub fn is_tentative(&self) -> bool {
-        self.outcome.is_some()
-    }
-
-    pub fn tell_caller(&self, outcome: Result<()>) {
-        self.outcome.as_ref().and_then(Weak::upgrade).inspect(|caller| caller.set(Some(outcome)));
+    pub fn tell_caller(&self, outcome: Result<Attr>) {
+        self.call.upgrade().inspect(|call| call.outcome.set(Some(outcome)));
     }
 
     pub fn data(&self) -> Rope {
-        let puts = self
-            .outgoing()
-            .iter()
-            .filter_map(|edit| if let Edit::Put(_, data) = edit { Some(data) } else { None });
-        puts.flat_map(|data| data.pieces.iter().cloned()).collect()
+        self.outgoing().iter().flat_map(Edit::pieces).cloned().collect()
     }
 
     pub fn saved(&self) -> Option<&Saved> {
@@ -274,22 +158,36 @@ impl Batch {
             }
             Edit::Punch(range) => Write::Punch(range.clone()),
             Edit::GrowTo(size) => Write::GrowTo(*size),
-            Edit::Expect(range, extents) => Write::Expect(range.clone(), extents.clone()),
-            Edit::Stores(_) => unreachable!("a batch of stores is ready only once it has a round"),
+            Edit::Stores(_) => unreachable!("a batch of stores is ready only once it is merged"),
         })
+    }
+
+    fn outgoing(&self) -> &[Edit] {
+        self.merged.as_ref().map_or(&self.edits, |merged| &merged.edits)
+    }
+
+    /// Adjacent appends are one edit.
+    pub fn mode(&self) -> WriteMode {
+        if matches!(&self.edits[..], [only] if only.is_append()) {
+            WriteMode::Append
+        } else {
+            WriteMode::Write
+        }
     }
 }
 
 #[derive(Default)]
 pub(crate) struct Buffer {
     pub batches: VecDeque<Batch>,
-    pub last_number: u64,
+    last_number: u64,
     /// The last batch of each flush that is waiting, in rising order.
-    pub flushes: VecDeque<u64>,
+    flushes: VecDeque<u64>,
     /// The last batch that was given up, and why.
-    pub lost: Option<(u64, Error)>,
+    lost: Option<(u64, Error)>,
     /// About how long the file is, with these writes.
-    pub size_hint: u64,
+    size_hint: u64,
+    /// The file's time as `stat` has given it since the last write, and when that was.
+    shown_time: Cell<Option<(Timestamp, Instant)>>,
 }
 
 impl Buffer {
@@ -308,8 +206,8 @@ impl Buffer {
     }
 
     /// A file that has become small can be saved without a segment again, as it must be on a full cluster.
-    pub fn note_truncation(&mut self, size: u64) {
-        self.size_hint = self.edits().fold(size, |size, edit| edit.size_after(size));
+    pub fn note_committed_size(&mut self, size: u64) {
+        self.size_hint = self.size_after(size);
     }
 
     /// Why none of the accepted writes can be committed for now.
@@ -321,6 +219,35 @@ impl Buffer {
         self.batches.iter().flat_map(|batch| &batch.users).copied().collect()
     }
 
+    pub fn bytes(&self) -> usize {
+        self.batches.iter().map(|batch| batch.bytes).sum()
+    }
+
+    /// The token that is needed to commit it all.
+    pub fn mode(&self) -> Option<WriteMode> {
+        self.batches.iter().map(Batch::mode).max()
+    }
+
+    pub fn accepted_mode(&self) -> Option<WriteMode> {
+        self.accepted().map(Batch::mode).max()
+    }
+
+    pub fn note_lost(&mut self, last: u64, error: Error) {
+        self.lost = Some((self.lost.map_or(last, |(earlier, _)| earlier.max(last)), error));
+    }
+
+    pub fn has_accepted(&self) -> bool {
+        self.accepted().next().is_some()
+    }
+
+    pub fn has_appends(&self) -> bool {
+        self.accepted().any(Batch::has_appends)
+    }
+
+    pub fn sent_count(&self) -> usize {
+        self.batches.iter().take_while(|batch| batch.sent).count()
+    }
+
     pub fn open_batch(&mut self) -> Option<&mut Batch> {
         self.batches.back_mut().filter(|last| matches!(last.stage, Stage::Open))
     }
@@ -329,99 +256,138 @@ impl Buffer {
         self.batches.iter_mut().find(|batch| batch.number == number)
     }
 
-    pub fn push(
-        &mut self,
-        edit: Edit,
-        room: Option<Permit>,
-        revoke: Revocation,
-        now: Instant,
-        mtime: Timestamp,
-    ) {
+    /// Returns the open batch, which may be a new one.
+    pub fn begin_batch(&mut self, now: Instant) -> &mut Batch {
+        if self.open_batch().is_none() {
+            self.last_number += 1;
+            self.batches.push_back(Batch {
+                number: self.last_number,
+                seal_time: now + COMMIT_DELAY,
+                awaits_piece_until: None,
+                bytes: 0,
+                stage: Stage::Open,
+                stuck: None,
+                sent: false,
+                fenced: None,
+                revoke: Revocation::Nothing,
+                call: Weak::new(),
+                is_tentative: false,
+                handles: BTreeSet::new(),
+                users: BTreeSet::new(),
+                merged: None,
+                room: Vec::new(),
+                small_file: true,
+                edits: Vec::new(),
+            });
+        }
+        self.open_batch().expect("one was just opened")
+    }
+
+    pub fn push(&mut self, edit: Edit, now: Instant) -> &mut Batch {
         self.size_hint = match &edit {
             Edit::Put(Place::Within(offset), data) => self.size_hint.max(offset + data.len),
             Edit::Stores(stores) => self.size_hint.max(stores.end()),
             _ => edit.size_after(self.size_hint),
         };
+        self.shown_time.set(None);
         let small_file = self.size_hint <= INLINE_FILE_BYTES_MAX;
-        if self.open_batch().is_none() {
-            self.last_number += 1;
-            self.batches.push_back(Batch {
-                number: self.last_number,
-                begun: now,
-                bytes: 0,
-                stage: Stage::Open,
-                stuck: None,
-                sent: false,
-                mtime,
-                revoke,
-                then: Weak::new(),
-                handles: BTreeSet::new(),
-                users: BTreeSet::new(),
-                outcome: None,
-                round: None,
-                refusals: 0,
-                small_file: true,
-                edits: Vec::new(),
-                room: Vec::new(),
-            });
-        }
-        let continues = matches!(edit, Edit::Put(place, _) if self.continues_last_edit(place));
-        let batch = self.open_batch().expect("one was just opened");
+        let batch = self.begin_batch(now);
         batch.bytes += edit.bytes();
-        batch.mtime = mtime;
-        batch.revoke = batch.revoke.max(revoke);
         batch.small_file &= small_file;
-        batch.room.extend(room);
-        // A batch is published whole, so a header that is filled in afterwards need not be an extent of its own.
-        match (batch.edits.last_mut(), edit) {
-            (Some(Edit::Put(start, data)), Edit::Put(next, more)) if continues => match (*start, next) {
-                (Place::At(start), Place::At(next)) | (Place::Within(start), Place::Within(next)) => {
-                    data.write(next - start, more)
-                }
-                _ => data.append(more.pieces),
-            },
-            (Some(Edit::Stores(stores)), Edit::Stores(more)) => stores.add(more),
-            (_, edit) => {
-                batch.edits.push(edit);
-            }
+        let rest = match batch.edits.last_mut() {
+            Some(last) => last.absorb(edit),
+            None => Some(edit),
+        };
+        batch.edits.extend(rest);
+        batch
+    }
+
+    /// Asks for all that is there to be committed at once, and returns the numbers of those batches.
+    pub fn begin_flush(&mut self) -> Range<u64> {
+        let Some((first, last)) = self.batches.front().zip(self.batches.back()) else { return 0..0 };
+        self.flushes.retain(|&wanted| wanted >= first.number);
+        if self.flushes.back() < Some(&last.number) {
+            self.flushes.push_back(last.number);
+        }
+        first.number..last.number + 1
+    }
+
+    /// How the flush of the batches `wanted` has ended, if it has.
+    pub fn flush_outcome(&self, wanted: &Range<u64>) -> Option<Result<()>> {
+        match (self.batches.front().filter(|first| wanted.contains(&first.number)), self.lost) {
+            // What is being tried again may yet land, and what is not owed is about to be taken back.
+            (Some(first), _) if first.sent || !first.is_owed() => None,
+            (Some(first), _) => first.stuck.map(Err),
+            (None, Some((last, error))) if !wanted.is_empty() && last >= wanted.start => Some(Err(error)),
+            (None, _) => Some(Ok(())),
         }
     }
 
-    /// Drops the tentative batches that would have to wait for room, or whose callers have gone. Returns whether there
-    /// were any.
-    pub fn take_back_tentative(&mut self) -> bool {
+    /// Whether committing the first `count` batches would end a flush.
+    pub fn would_end_a_flush(&self, count: usize) -> bool {
+        let number = |index| self.batches.get(index).map_or(u64::MAX, |batch| batch.number);
+        self.flushes.iter().any(|wanted| (number(0)..number(count)).contains(wanted))
+    }
+
+    pub fn is_flushing_all(&self) -> bool {
+        self.flushes.back().copied() >= self.batches.back().map(|last| last.number)
+    }
+
+    /// Where the emptying is that makes the stuck writes before it moot. It must work on a full cluster.
+    pub fn emptying_behind_stuck(&self) -> Option<usize> {
+        self.stuck().and_then(|_| self.batches.iter().position(|batch| batch.truncation() == Some(0)))
+    }
+
+    /// Drops the batches that are not owed and would have to wait for room, or whose callers have gone. Returns whether
+    /// there were any.
+    pub fn take_back(&mut self) -> bool {
         let (mut stuck, count) = (None, self.batches.len());
         self.batches.retain(|batch| {
-            let Some(caller) = batch.outcome.as_ref().filter(|_| !batch.sent) else {
+            if batch.sent || batch.is_owed() {
                 stuck = stuck.or(batch.stuck);
                 return true;
-            };
-            let refusal = stuck.or(batch.stuck).inspect(|&error| batch.tell_caller(Err(error)));
-            refusal.is_none() && caller.strong_count() > 0
+            }
+            let refusal = stuck.filter(|_| batch.truncation() != Some(0)).or(batch.stuck);
+            refusal.inspect(|&error| batch.tell_caller(Err(error)));
+            refusal.is_none() && !batch.has_lost_its_caller()
         });
-        let last = self.batches.back().map_or(0, |last| last.number);
-        self.flushes.iter_mut().for_each(|wanted| *wanted = last.min(*wanted));
         self.batches.len() < count
     }
 
     /// The batches whose programs have been told that they are written.
-    fn accepted(&self) -> impl DoubleEndedIterator<Item = &Batch> {
-        self.batches.iter().filter(|batch| !batch.is_tentative())
+    fn accepted(&self) -> impl Iterator<Item = &Batch> {
+        self.batches.iter().filter(|batch| !batch.is_tentative)
     }
 
     fn edits(&self) -> impl Iterator<Item = &Edit> {
         self.accepted().flat_map(|batch| &batch.edits)
     }
 
+    pub fn size_after(&self, committed_size: u64) -> u64 {
+        self.edits().fold(committed_size, |size, edit| edit.size_after(size))
+    }
+
     /// Makes committed attributes look as they will after these writes.
-    pub fn count_into(&self, attr: &mut Attr) {
-        let Some(last) = self.accepted().next_back() else { return };
-        attr.size = self.edits().fold(attr.size, |size, edit| edit.size_after(size));
+    ///
+    /// A commit bears the time at which it is sent, so that `make` elsewhere takes nothing for newer that was made from
+    /// the old bytes. But Git compares an `fstat` before the `close` with a `stat` after it. So a time that has been shown
+    /// stays until the next write.
+    pub fn count_into(&self, attr: &mut Attr, time: Timestamp, now: Instant) {
+        if !self.has_accepted() {
+            return;
+        }
+        attr.size = self.size_after(attr.size);
         let written = self.accepted().map(|batch| batch.bytes as u64).sum();
         attr.stored_bytes = attr.stored_bytes.saturating_add(written).min(attr.size);
         attr.mode = self.revocation().apply_to(attr.mode);
-        // The file may have been linked or renamed since the last write.
-        (attr.mtime, attr.ctime) = (last.mtime, attr.ctime.max(last.mtime));
+        let shown @ (time, _) = self.shown_time.get().unwrap_or((time, now));
+        self.shown_time.set(Some(shown));
+        (attr.mtime, attr.ctime) = (time, attr.ctime.max(time));
+    }
+
+    /// The time that the next commit must bear, if it is not free to choose.
+    pub fn shown_time(&self, now: Instant) -> Option<Timestamp> {
+        self.shown_time.get().filter(|&(_, at)| now - at <= SHOWN_TIME_AGE_MAX).map(|(time, _)| time)
     }
 
     /// The privileges that these writes will take from the file.
@@ -429,35 +395,22 @@ impl Buffer {
         self.accepted().map(|batch| batch.revoke).max().unwrap_or_default()
     }
 
-    /// Calls `paint` in order with what falls within `range`. Returns the
-    /// size of the file with these writes.
+    /// Calls `paint` in order with what falls within `range`. Returns the size of the file with these writes.
     ///
-    /// Nobody knows yet where an append will land, except that it is past `size`. So unless `range`
-    /// ends before that, only the writes before the first append count.
-    pub fn paint(&self, mut size: u64, range: &Range<u64>, mut paint: impl FnMut(Range<u64>, Paint)) -> u64 {
+    /// If other nodes may append too, nobody knows yet where an append will land, except that it is past `size`. So
+    /// unless `range` ends before that, only the writes before the first append then count.
+    pub fn paint(
+        &self,
+        mut size: u64,
+        range: &Range<u64>,
+        is_sole_writer: bool,
+        mut paint: impl FnMut(Range<u64>, Paint),
+    ) -> u64 {
         for edit in self.edits() {
-            let (covers, data) = match edit {
-                Edit::Put(Place::End, _) if range.end > size => break,
-                Edit::Put(Place::End, _) | Edit::GrowTo(_) | Edit::Expect(..) => (0..0, None),
-                Edit::Put(Place::At(offset), data) => (*offset..offset + data.len, Some(data)),
-                Edit::Put(Place::Within(offset), data) => (*offset..size.min(offset + data.len), Some(data)),
-                Edit::Punch(hole) => (hole.clone(), None),
-                Edit::Stores(stores) => {
-                    for (&offset, page) in stores.around(range) {
-                        let end = size.min(range.end).min(offset + page.bytes.len() as u64);
-                        let start = offset.max(range.start);
-                        if start < end {
-                            paint(start..end, Paint::Stores(page.clone(), (start - offset) as usize));
-                        }
-                    }
-                    continue;
-                }
-            };
-            let (start, end) = (covers.start.max(range.start), covers.end.min(range.end));
-            if start < end {
-                let within = (start - covers.start) as usize..(end - covers.start) as usize;
-                paint(start..end, data.map_or(Paint::Hole, |data| Paint::Bytes(data.rope().slice(within))));
+            if edit.is_append() && !is_sole_writer && range.end > size {
+                break;
             }
+            edit.paint(size, range, &mut paint);
             size = edit.size_after(size);
         }
         size
@@ -466,17 +419,19 @@ impl Buffer {
 
 #[cfg(test)]
 mod tests {
+    use larkfs_base::Bytes;
+
     use super::*;
 
     #[test]
     fn writes_that_go_back_over_the_last_one_stay_one_edit() {
         let (mut buffer, mut file, mut random) = (Buffer::default(), Vec::new(), fastrand::Rng::with_seed(1));
         for fill in 0..=u8::MAX {
-            let (at, len) = (random.usize(file.len() / 2..=file.len()), random.usize(1..2 * PIECE_BYTES_MIN));
+            let (at, len) = (random.usize(file.len() / 2..=file.len()), random.usize(1..32 * KIB));
             file.resize(file.len().max(at + len), 0);
             file[at..at + len].fill(fill);
             let edit = Edit::Put(Place::At(at as u64), Bytes::from(vec![fill; len]).into());
-            buffer.push(edit, None, Revocation::Nothing, Instant::default(), Timestamp::default());
+            buffer.push(edit, Instant::default());
             assert!(buffer.edits().count() == 1 && buffer.batches[0].data().to_bytes() == file);
         }
     }

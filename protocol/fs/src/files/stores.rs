@@ -15,29 +15,9 @@ pub(crate) struct StoredPage {
     pub bytes: Bytes,
     /// Not zero for each byte that has been stored to.
     marks: Bytes,
-    /// How many runs of such bytes there are.
-    pub run_count: usize,
 }
 
 impl StoredPage {
-    fn new(bytes: Bytes, marks: Vec<u8>) -> StoredPage {
-        let starts = marks.windows(2).filter(|pair| pair[0] == 0 && pair[1] != 0).count();
-        StoredPage { bytes, run_count: starts + usize::from(marks[0] != 0), marks: marks.into() }
-    }
-
-    /// Whether a run goes on from the end of this page into the `next`.
-    pub fn runs_into(&self, next: &StoredPage) -> bool {
-        self.marks.last() != Some(&0) && next.marks.first() != Some(&0)
-    }
-
-    pub fn runs(&self) -> impl Iterator<Item = Range<usize>> {
-        let mut end = 0;
-        self.marks.chunk_by(|&one, &next| (one == 0) == (next == 0)).filter_map(move |run| {
-            end += run.len();
-            (run[0] != 0).then(|| end - run.len()..end)
-        })
-    }
-
     /// Copies the stored bytes from `start` on into `target`, as far as that reaches.
     pub fn paint(&self, start: usize, target: &mut [u8]) {
         for (target, (&byte, &mark)) in target.iter_mut().zip(self.bytes.iter().zip(&*self.marks).skip(start))
@@ -53,7 +33,7 @@ impl StoredPage {
         marks.resize(len, 0);
         later.paint(0, &mut bytes);
         marks.iter_mut().zip(&*later.marks).for_each(|(mark, later)| *mark |= later);
-        StoredPage::new(bytes.into(), marks)
+        StoredPage { bytes: bytes.into(), marks: marks.into() }
     }
 }
 
@@ -68,7 +48,7 @@ impl Stores {
         let changed = pages.filter(|(_, (old, new))| old != new).map(|(offset, (old, new))| {
             let marks = old.iter().zip(new).map(|(old, new)| old ^ new).collect();
             // A copy, so that one page does not keep the memory of a whole request.
-            (offset, StoredPage::new(Bytes::copy_from_slice(new), marks))
+            (offset, StoredPage { bytes: Bytes::copy_from_slice(new), marks })
         });
         Stores(changed.collect())
     }

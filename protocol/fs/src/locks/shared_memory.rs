@@ -16,7 +16,6 @@ use larkfs_meta::{Lock, LockFamily, Refusal};
 
 use super::Locks;
 use crate::files::{File, OpenFile, Sharer};
-use crate::writer::Lack;
 use crate::{Handle, Result};
 
 /// SQLite's `-shm` file has this many bytes while its first user sets it up, and then grows by whole blocks.
@@ -85,8 +84,7 @@ impl Locks {
             (None, Some(Sharer::Stranger)) => false,
             // It has left its stores in this machine's pages. Another machine may have come and gone since, though.
             (None, Some(Sharer::Neighbour(lease))) => {
-                self.writer.gather_writes(file.ino).await? == Lack::Nothing
-                    && self.session.lease() == Some(lease)
+                self.writer.gather_writes(file.ino).await?.is_none() && self.session.lease() == Some(lease)
             }
         };
         if may_join && !self.files.has_failed_handle(file) {

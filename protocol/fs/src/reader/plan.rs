@@ -9,7 +9,7 @@ use larkfs_cache::{Cache, Location};
 use larkfs_host::{Class, Host, Lane, Work};
 use larkfs_meta::{Data, Extent};
 
-use crate::files::buffer::Paint;
+use crate::files::edit::Paint;
 
 /// A read of more parts than this fetches them in steps. The largest read has 256 if each is a page.
 const PARTS_AT_ONCE_MAX: usize = 512;

@@ -1,7 +1,6 @@
 //! The token table as the rest of the client sees it.
 //!
-//! A cached fact is returned only while the lease is valid. Pages that are passed on to the kernel are marked as lent,
-//! so that the kernel is told when their token goes.
+//! A cached fact is returned only while the lease is valid.
 
 use std::rc::Rc;
 
@@ -36,22 +35,6 @@ impl Session {
     pub fn newest(&self, attr: Attr) -> Attr {
         let newest = self.cached_inode(attr.ino, None).map(|view| view.attr);
         newest.filter(|it| it.version >= attr.version).unwrap_or(attr)
-    }
-
-    /// Which call brought the token for the file's pages. An equal result later shows that it was held throughout.
-    pub fn pages_held_since(&self, ino: Ino) -> Option<Ticket> {
-        Some(self.0.tokens.borrow_mut().get(&Token::Pages(ino), self.host().now())?.since)
-    }
-
-    /// Lets the kernel keep pages, if the lease is valid and their token has been held ever `since`.
-    pub fn lend_pages(&self, ino: Ino, since: Ticket) -> bool {
-        let lend = |tokens: &mut Tokens, now| {
-            tokens
-                .get(&Token::Pages(ino), now)
-                .filter(|held| held.since == since)
-                .map(|held| held.lent = true)
-        };
-        self.cached(lend).is_some()
     }
 
     /// See [`Tokens::begin_change`].

@@ -4,17 +4,22 @@
 //! cache, all in the step in which it arrives. A change runs in a task of its own and is sent again
 //! under the same id until it has an answer that passes, so it is never left in doubt.
 
+use std::any::Any;
 use std::collections::BTreeSet;
+use std::future::pending;
+use std::pin::pin;
 use std::rc::{Rc, Weak};
 use std::time::Duration;
 
 use futures::FutureExt;
-use larkfs_base::{Ino, Instant, LeaseId, Segment, ShardId};
+use futures::future::{Either, select};
+use larkfs_base::{Ino, Instant, LeaseId, Segment, ShardId, Timestamp};
 use larkfs_host::Signal;
 use larkfs_host::rpc::Request;
 use larkfs_meta::{
-    Answer, Ask, AskAndWait, AskAsHolder, Caller, Change, ChangeId, Done, Fact, Found, InodeFilter,
-    InodeView, Query, Redirect, Refusal, SegmentState, Serial, Submit, Term, Token, Verify,
+    Answer, Ask, AskAndWait, AskAsHolder, Caller, Change, ChangeId, Done, Fact, Found, Handover, InodeFilter,
+    InodeView, Purpose, Query, Redirect, Refusal, SegmentState, Serial, Submit, SubmitAndWait, Term, Token,
+    Verify,
 };
 
 use super::Session;
@@ -60,7 +65,8 @@ impl ShardSession {
 #[derive(Clone)]
 pub(crate) struct Order {
     pub shard: ShardId,
-    pub change: Change,
+    /// With `None`, it only surrenders tokens.
+    pub change: Option<Change>,
     /// The tokens to give up first, which saves the manager their recall.
     pub touches: Vec<Token>,
     /// If this lease ends, the change is withdrawn rather than sent again.
@@ -70,21 +76,38 @@ pub(crate) struct Order {
     /// Once this has gone, the change is withdrawn rather than sent. Otherwise a killed program's change could land hours
     /// later, on a file that has been saved since.
     pub waiter: Option<Waiter>,
+    pub handover: Option<Handover>,
+    /// The time that the change is to bear, if not the present.
+    pub time: Option<Timestamp>,
 }
 
 /// Whoever is waiting for a change.
 #[derive(Clone)]
-pub(crate) struct Waiter(pub(super) Weak<()>);
+pub(crate) struct Waiter(Weak<dyn Any>);
 
 impl Waiter {
+    pub fn new(waiting: Weak<impl Any>) -> Waiter {
+        Waiter(waiting)
+    }
+
     pub fn has_gone(&self) -> bool {
         self.0.strong_count() == 0
     }
 }
 
 impl Order {
-    pub fn new(shard: ShardId, change: Change, touches: Vec<Token>) -> Order {
-        Order { shard, change, touches, only_under: None, caller: None, waiter: None }
+    pub fn new(shard: ShardId, change: impl Into<Option<Change>>, touches: Vec<Token>) -> Order {
+        let change = change.into();
+        Order {
+            shard,
+            change,
+            touches,
+            only_under: None,
+            caller: None,
+            waiter: None,
+            handover: None,
+            time: None,
+        }
     }
 }
 
@@ -126,7 +149,7 @@ impl Session {
             _ if is_holder => {
                 self.call(shard, |lease, complaint| AskAsHolder(request(lease, complaint))).await
             }
-            Query::TestLock { wait, .. } if !wait.is_zero() => {
+            _ if may_wait(&query) => {
                 self.call(shard, |lease, complaint| AskAndWait(request(lease, complaint))).await
             }
             _ => self.call(shard, request).await,
@@ -139,7 +162,7 @@ impl Session {
                 self.0.tokens.borrow_mut().learn_page(*dir, after.as_ref(), entries, *last);
             }
         }
-        answer
+        Answer { tokens: granted, ..answer }
     }
 
     /// Waits for the same question if it is being asked already, and then returns `None`: that answer
@@ -165,24 +188,25 @@ impl Session {
 
     /// Must be awaited to its end: call it from a task, or through [`Session::run_detached`].
     pub async fn submit(&self, order: Order) -> Answer<Done> {
-        let Order { shard, change, touches, only_under, caller, waiter } = order;
-        let is_wanted = |lease| {
-            only_under.is_none_or(|bound| bound == lease) && !waiter.as_ref().is_some_and(Waiter::has_gone)
-        };
+        self.submit_unless(order, pending()).await
+    }
+
+    /// The change is withdrawn if `gives_way` ends before it is answered.
+    pub async fn submit_unless(&self, order: Order, gives_way: impl Future<Output = ()>) -> Answer<Done> {
         // The shard of a lock knows whom the lock has displaced, and a node that leaves a roll relies on nothing there.
-        if !matches!(change, Change::Unlock { .. } | Change::LeaveRoll) {
-            self.strike_off_displaced(shard).await;
+        if !matches!(order.change, Some(Change::Unlock { .. } | Change::LeaveRoll)) {
+            self.strike_off_displaced(order.shard).await;
         }
-        let mut surrendered = self.let_go(touches);
-        surrendered.retain(|(token, _)| token.ino().shard() == shard);
-        self.send(shard, surrendered, Some(change), caller, is_wanted).await
+        let mut surrendered = self.let_go(order.touches.clone());
+        surrendered.retain(|(token, _)| token.ino().shard() == order.shard);
+        self.send(order, surrendered, gives_way).await
     }
 
     async fn strike_off_displaced(&self, shard: ShardId) {
         let Some((change, number)) = self.strike_off_due(shard) else { return };
         let session = self.clone();
         let strike_off = async move {
-            session.send(shard, Vec::new(), Some(change), None, |_| true).await;
+            session.send(Order::new(shard, change, Vec::new()), Vec::new(), pending()).await;
             session.note_struck_off(shard, number);
         };
         self.run_detached(strike_off.boxed_local()).await;
@@ -190,55 +214,64 @@ impl Session {
 
     /// Tells the manager of tokens that have been let go of.
     pub(super) async fn surrender(&self, shard: ShardId, tokens: Vec<(Token, Serial)>) {
-        self.send(shard, tokens, None, None, |_| true).await;
+        self.send(Order::new(shard, None, Vec::new()), tokens, pending()).await;
     }
 
     /// Gives the change its id once, and sends it until it is answered.
     async fn send(
         &self,
-        shard: ShardId,
+        order: Order,
         surrendered: Vec<(Token, Serial)>,
-        change: Option<Change>,
-        caller: Option<Rc<Caller>>,
-        is_wanted: impl Fn(LeaseId) -> bool,
+        gives_way: impl Future<Output = ()>,
     ) -> Answer<Done> {
+        let Order { shard, change, only_under, caller, waiter, handover, time, .. } = order;
         let _call = self.begin_call(shard, change == Some(Change::LeaveRoll)).await;
-        self.0
-            .invalidations
-            .wait(shard, |_, pages| {
-                pages.is_none_or(|ino| surrendered.iter().any(|(token, _)| *token == Token::Pages(ino)))
-            })
-            .await;
         let lease = self.wait_for_lease().await.id;
         let run = *self.0.run.get_or_init(|| lease.epoch);
         let id = self.with_shard(shard, |state| state.next_id(run));
-        let now = self.host().wall_clock();
-        let request = |lease, complaint| Submit {
+        let now = time.unwrap_or(self.host().wall_clock());
+        let given_up = || surrendered.iter().map(|(token, _)| token);
+        let keeps_map = |ino: &Ino| self.0.files.file(*ino).is_some_and(|file| self.keeps_map(&file));
+        let withdrawal = |lease, complaint| Submit {
             lease,
             shard,
             id,
             now,
             stamp: self.0.view.map().version,
             surrendered: surrendered.clone(),
-            still_read: self.0.files.still_read(surrendered.iter().map(|(token, _)| token)),
-            still_mapped: Vec::new(),
-            handover: None,
-            change: if is_wanted(lease) { change.clone() } else { Some(Change::Withdraw) },
+            still_read: self.0.files.still_read(given_up()),
+            still_mapped: given_up().map(Token::ino).filter(keeps_map).collect(),
+            handover: handover.map(|_| Handover::Keep),
+            change: Some(Change::Withdraw),
             caller: caller.as_deref().cloned(),
             holds_size: false,
             complaint,
         };
+        let request = |lease, complaint| match only_under.is_none_or(|bound| bound == lease)
+            && !waiter.as_ref().is_some_and(Waiter::has_gone)
+        {
+            true => Submit { change: change.clone(), handover, ..withdrawal(lease, complaint) },
+            false => withdrawal(lease, complaint),
+        };
         self.host().meters().add("client_submits", 1);
-        let answer = match self.call(shard, request).await {
-            Some((answer, _)) => answer,
-            None => {
-                let withdrawal =
-                    |lease, complaint| Submit { change: Some(Change::Withdraw), ..request(lease, complaint) };
-                match self.call(shard, withdrawal).await {
-                    Some((answer, _)) if answer.outcome != Ok(Done::Withdrawn) => answer,
-                    _ => unanswerable(),
+        let call = async {
+            match handover {
+                None | Some(Handover::Keep | Handover::Part) => self.call(shard, request).await,
+                Some(_) => {
+                    self.call(shard, |lease, complaint| SubmitAndWait(request(lease, complaint))).await
                 }
             }
+        };
+        let (answered, has_given_way) = match select(pin!(call), pin!(gives_way)).await {
+            Either::Left((answered, _)) => (answered, false),
+            Either::Right(_) => (None, true),
+        };
+        let answer = match answered {
+            Some((answer, granted)) => Answer { tokens: granted, ..answer },
+            None => match self.call(shard, withdrawal).await {
+                Some((answer, _)) if has_given_way || answer.outcome != Ok(Done::Withdrawn) => answer,
+                _ => unanswerable(),
+            },
         };
         self.with_shard(shard, |state| state.free_slots.insert(id.slot));
         answer
@@ -303,6 +336,15 @@ impl Session {
             let granted = self.learn(ticket, &answer);
             return Some((answer, granted));
         }
+    }
+}
+
+/// Whether the answer may have to wait for another node's call.
+fn may_wait(query: &Query) -> bool {
+    match query {
+        Query::TestLock { wait, .. } => !wait.is_zero(),
+        Query::Inode { purpose, .. } => matches!(purpose, Purpose::Map | Purpose::Write(_)),
+        query => matches!(query, Query::Drain { .. }),
     }
 }
 

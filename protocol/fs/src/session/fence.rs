@@ -1,6 +1,7 @@
 //! Fencing a file: dropping its unsaved writes, and failing the handles that may have made them.
 //!
-//! This is the only way in which accepted writes are lost. Handles that are opened afterwards work as usual.
+//! This is the only way in which accepted writes are lost. Handles that are opened afterwards work as usual. The node keeps
+//! no record of the loss: that is the manager's, so that every node judges the file alike.
 
 use std::collections::BTreeSet;
 
@@ -14,16 +15,18 @@ impl Session {
     /// A commit that has been sent is left to its answer.
     pub fn fence(&self, file: &File, error: Error) {
         let dropped: Vec<_> = {
-            let batches = &mut file.buffer.borrow_mut().batches;
-            batches.split_off(batches.iter().take_while(|batch| batch.sent).count()).into()
+            let mut buffer = file.buffer.borrow_mut();
+            let sent = buffer.sent_count();
+            buffer.batches.iter_mut().for_each(|batch| batch.fenced = Some(error));
+            buffer.batches.split_off(sent).into()
         };
         dropped.iter().for_each(|batch| batch.tell_caller(Err(error)));
-        let accepted = || dropped.iter().filter(|batch| !batch.is_tentative());
-        if let Some(last) = accepted().next_back() {
-            file.buffer.borrow_mut().lost = Some((last.number, error));
-            self.record_loss(file, error, &accepted().flat_map(|batch| &batch.users).copied().collect());
+        let owed = || dropped.iter().filter(|batch| batch.is_owed());
+        if let Some(last) = owed().next_back() {
+            file.buffer.borrow_mut().note_lost(last.number, error);
+            self.record_loss(file, error, &owed().flat_map(|batch| &batch.users).copied().collect());
         }
-        file.changed.notify();
+        file.note_change();
         for &handle in file.handles.borrow().iter() {
             let Ok(opened) = self.0.files.opened(handle) else { continue };
             let locker = opened.locker.get().filter(|_| error == Error::LockLost);
@@ -39,14 +42,12 @@ impl Session {
             }
         }
         // The kernel has seen the size and the bytes that they would have made.
-        self.let_go(vec![Token::Inode(file.ino), Token::Pages(file.ino)]);
+        self.let_go(vec![Token::Inode(file.ino)]);
         self.0.kernel.fence(file.ino);
     }
 
     /// Fences a file for stores that the kernel has handed over, and that will never reach the buffer.
     pub fn lose_stores(&self, file: &File, error: Error) {
-        file.emptyings_at_write.set(None);
-        file.lease_at_write.set(None);
         self.record_loss(file, error, &self.0.files.mappers(file).iter().filter_map(|it| it.user).collect());
         self.fence(file, error);
     }
@@ -54,13 +55,11 @@ impl Session {
     fn record_loss(&self, file: &File, error: Error, users: &BTreeSet<User>) {
         tracing::warn!(ino = %file.ino, "writes to a file have failed: {error}");
         self.host().meters().add("client_writes_failed", 1);
-        self.0.files.lost.add(file.ino, error, file.emptyings_at_write.get());
-        self.mark_loss(file);
-        self.0.files.handles_of(file).iter().for_each(|opened| opened.untold.set(Some(error)));
-        // An unlock may be the only call of theirs that can still fail. The file's own locks go by its record of losses.
-        for other in self.0.files.all().iter().filter(|other| other.ino != file.ino) {
-            for holding in other.locks.borrow_mut().all_mut() {
-                holding.has_dropped_writes |= holding.user.is_among(users);
+        file.tenure.note_loss();
+        // An unlock may be the only call of theirs that can still fail.
+        for locked in self.0.files.all() {
+            for holding in locked.locks.borrow_mut().all_mut() {
+                holding.has_dropped_writes |= locked.ino == file.ino || holding.user.is_among(users);
             }
         }
     }

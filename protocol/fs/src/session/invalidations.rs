@@ -56,10 +56,6 @@ impl PendingInvalidations {
         });
     }
 
-    pub fn has_pages(&self, ino: Ino) -> bool {
-        self.has_pages_before(ino, u64::MAX)
-    }
-
     pub fn has_any_in(&self, shard: ShardId) -> bool {
         self.any(shard, u64::MAX, |_, _| true)
     }
@@ -78,10 +74,6 @@ impl PendingInvalidations {
 
     pub async fn wait_until_empty(&self) {
         self.0.changed.wait_until(|| self.0.items.borrow().is_empty()).await;
-    }
-
-    pub async fn wait_until_has_pages(&self, ino: Ino) {
-        self.0.changed.wait_until(|| self.has_pages(ino)).await;
     }
 
     fn has_pages_before(&self, ino: Ino, before: u64) -> bool {

@@ -65,13 +65,7 @@ impl Session {
     }
 
     /// Like [`Session::submit`], but the answer is `Withdrawn` if the user has lost a lock before the change is made.
-    /// So it is if the change is to the contents of a file whose `lock_losses` have risen above the given count.
-    pub async fn submit_unless_lock_lost(
-        &self,
-        order: Order,
-        user: Option<User>,
-        contents: Option<(&File, u64)>,
-    ) -> Answer<Done> {
+    pub async fn submit_unless_lock_lost(&self, order: Order, user: Option<User>) -> Answer<Done> {
         let number = self.0.files.new_handle().0;
         self.0.changes_under_way.borrow_mut().extend(user.map(|user| (number, user)));
         scopeguard::defer! {
@@ -79,10 +73,8 @@ impl Session {
             self.0.change_ended.notify();
         }
         loop {
-            let lease = self.await_locks(contents.map(|(file, _)| file), &user.into_iter().collect()).await;
-            if self.check_user(user).is_err()
-                || contents.is_some_and(|(file, losses)| file.lock_losses.get() != losses)
-                || order.waiter.as_ref().is_some_and(|waiter| waiter.has_gone())
+            let lease = self.await_locks(None, &user.into_iter().collect()).await;
+            if self.check_user(user).is_err() || order.waiter.as_ref().is_some_and(|waiter| waiter.has_gone())
             {
                 return answer_without_manager(Ok(Done::Withdrawn));
             }

@@ -9,7 +9,7 @@
 use std::time::Duration;
 
 use larkfs_base::Ino;
-use larkfs_meta::{Attr, ListOpen, Purpose, Query, WhichOpen};
+use larkfs_meta::{Attr, Found, ListOpen, Purpose, Query, WhichOpen};
 
 use super::{Session, inode_in};
 use crate::Result;
@@ -19,14 +19,16 @@ use crate::files::Open;
 const CREATION_WAIT: Duration = Duration::from_millis(500);
 
 impl Session {
-    /// Makes sure that a file which is counted as open was not deleted before that.
-    pub async fn confirm_open(&self, open: &Open) -> Result<Attr> {
+    /// Makes sure that a file which is counted as open was not deleted before that. Also says if it is [busy](Found::Busy).
+    pub async fn confirm_open(&self, open: &Open) -> Result<(Attr, bool)> {
         let ino = open.file.ino;
         let must_ask = self.0.tokens.borrow().must_ask_to_open(ino);
         if let Some(view) = self.cached_inode(ino, None).filter(|view| view.attr.nlink > 0 && !must_ask) {
-            return Ok(view.attr);
+            return Ok((view.attr, false));
         }
-        Ok(inode_in(self.ask(Query::Inode { ino, from: 0, purpose: Purpose::Open }).await, ino)?.attr)
+        let answer = self.ask(Query::Inode { ino, from: 0, purpose: Purpose::OpenToMap }).await;
+        let is_busy = answer.outcome == Ok(Found::Busy);
+        Ok((inode_in(answer, ino)?.attr, is_busy))
     }
 
     pub(super) async fn answer_which_open(self, WhichOpen(mut inos): WhichOpen) -> Vec<Ino> {

@@ -1,6 +1,6 @@
 //! Letting go of tokens: when they are recalled, when a term or the lease ends, and when the table is too large.
 //!
-//! A token leaves the table at once, and the kernel is told to drop the pages that it was lent under that token.
+//! An open file keeps its pages and its writer's token through all of that but their own recall and the end of the lease.
 
 use std::collections::BTreeMap;
 
@@ -12,6 +12,7 @@ use larkfs_meta::{Answer, Recall, Serial, Term, Token};
 
 use super::Session;
 use super::tokens::{Held, Ticket};
+use crate::files::File;
 
 /// A node may hold a hundred thousand tokens. Letting go of them all in one step would hold its lock for too long.
 const TOKENS_PER_STEP_MAX: usize = 512;
@@ -19,6 +20,7 @@ const TOKENS_PER_STEP_MAX: usize = 512;
 impl Session {
     pub(super) fn learn<T>(&self, call: Ticket, answer: &Answer<T>) -> Vec<Token> {
         let granted = self.0.tokens.borrow_mut().learn(call, answer, self.host().now());
+        self.note_versions(answer);
         if self.0.tokens.borrow().is_over_bound() && !self.0.evicting.replace(true) {
             self.host().spawn(self.clone().evict());
         }
@@ -30,13 +32,15 @@ impl Session {
             self.host().give_way().await;
             self.host().charge(Work::Items(self.0.tokens.borrow().len()));
             let oldest = self.0.tokens.borrow().least_recently_used();
-            self.give_back_in_steps(oldest, |_| false).await;
+            self.give_back_in_steps(oldest).await;
         }
         self.0.evicting.set(false);
     }
 
     /// Keeps those that are needed when their step comes.
-    pub(super) async fn give_back_in_steps(&self, tokens: Vec<Token>, is_needed: impl Fn(&Token) -> bool) {
+    pub(super) async fn give_back_in_steps(&self, tokens: Vec<Token>) {
+        let is_needed =
+            |token: &Token| matches!(token, Token::Map(ino) | Token::Size(ino) if self.0.files.is_open(*ino));
         for step in tokens.chunks(TOKENS_PER_STEP_MAX) {
             self.host().give_way().await;
             self.give_back(step.iter().filter(|token| !is_needed(token)).cloned().collect());
@@ -48,33 +52,42 @@ impl Session {
         let known = self.with_shard(shard, |state| state.term);
         if term > known {
             self.with_shard(shard, |state| state.term = term);
-            self.let_go_of_shard(shard);
+            self.let_go_of_shard(shard, true);
         }
         term >= known
     }
 
     /// A manager repeats a recall for as long as it has no answer. The copies share the first one's answer. If each gave
     /// the kernel more to do, a machine that had once fallen behind would never catch up.
-    pub(super) async fn answer_recall(self, recall: Recall) -> Vec<Ino> {
+    pub(super) async fn answer_recall(self, recall: Recall) -> Vec<Token> {
         let id = (recall.shard, recall.serial);
         let first = self.0.recalls_in_hand.borrow().get(&id).cloned();
         if let Some(first) = first
-            && let Ok(still_read) = first.await
+            && let Ok(kept) = first.await
         {
-            return still_read;
+            return kept;
         }
         let (tell_copies, answer) = oneshot::channel();
         self.0.recalls_in_hand.borrow_mut().insert(id, answer.shared());
-        let still_read = self.obey_recall(recall).await;
+        let kept = self.obey_recall(recall).await;
         self.0.recalls_in_hand.borrow_mut().remove(&id);
-        let _there_may_be_none = tell_copies.send(still_read.clone());
-        still_read
+        let _there_may_be_none = tell_copies.send(kept.clone());
+        kept
     }
 
-    async fn obey_recall(&self, recall: Recall) -> Vec<Ino> {
+    async fn obey_recall(&self, recall: Recall) -> Vec<Token> {
         let Recall { shard, serial, tokens, size, is_truncation, moved_to } = recall;
         self.host().meters().add("client_recalls", 1);
         self.meet_term(shard, serial.term);
+        let mut kept = Vec::new();
+        if let Some(file) = tokens
+            .iter()
+            .rfind(|it| !matches!(it, Token::Inode(_)))
+            .and_then(|it| self.0.files.file(it.ino()))
+            && !self.yield_file(&file, &tokens).await
+        {
+            kept.push(Token::Unsaved(file.ino));
+        }
         self.let_go(tokens.clone());
         let resized = tokens.iter().find(|token| matches!(token, Token::Size(_))).map(Token::ino);
         if let Some(ino) = resized {
@@ -85,21 +98,30 @@ impl Session {
             [Token::Location(dir)] => self.0.kernel.relocate(dir, moved_to).await,
             _ => {}
         }
-        let has_changed = |ino| tokens.contains(&Token::Pages(ino)) || tokens.contains(&Token::Size(ino));
-        self.0
-            .invalidations
-            .wait(shard, |term, pages| term < serial.term || pages.is_none_or(has_changed))
-            .await;
+        let has_changed = |ino| tokens.contains(&Token::Size(ino));
+        self.0.invalidations.wait(shard, |_, pages| pages.is_none_or(has_changed)).await;
         if let Some(ino) = resized.filter(|&ino| is_truncation && self.0.files.is_read(ino)) {
             self.0.kernel.shrink(ino, size).await;
         }
 
-        let still_read =
-            if tokens.is_empty() { self.0.files.read_in(shard) } else { self.0.files.still_read(&tokens) };
-        for &ino in &still_read {
+        let (inos, still_read) = match tokens.is_empty() {
+            true => (self.0.files.in_shard(shard), self.0.files.read_in(shard)),
+            false => (tokens.iter().map(Token::ino).collect(), self.0.files.still_read(&tokens)),
+        };
+        for ino in still_read {
             self.0.tokens.borrow_mut().hold(Token::Size(ino), serial, Ticket::default(), self.host().now());
+            kept.push(Token::Size(ino));
         }
-        still_read
+        for file in inos.into_iter().filter_map(|ino| self.0.files.file(ino)) {
+            kept.extend(self.keeps_map(&file).then_some(Token::Map(file.ino)));
+            kept.extend(file.tenure.token().filter(|_| tokens.is_empty()).map(|mode| mode.token(file.ino)));
+        }
+        kept
+    }
+
+    /// Whether the manager must go on counting this node among those that have the file's pages.
+    pub(super) fn keeps_map(&self, file: &File) -> bool {
+        self.0.tokens.borrow().has(&Token::Map(file.ino)) || file.is_giving_up_map()
     }
 
     /// Returns those that were held, each with a serial up to which no grant of it will be used. A grant before the last
@@ -110,29 +132,36 @@ impl Session {
         for token in tokens {
             let Some(held) = self.0.tokens.borrow_mut().let_go(&token) else { continue };
             self.0.kernel.expire(&token);
-            self.take_back_loan(&token, &held);
+            if let Token::Inode(ino) = token {
+                self.keep_pages(ino, &held);
+            }
             let last_serial = self.with_shard(token.ino().shard(), |state| state.last_serial);
             were_held.push((token, held.serial.max(last_serial)));
         }
         were_held
     }
 
+    /// Forgets every cached fact.
     pub(super) fn let_go_of_all(&self) {
+        self.let_go_of_shards(true);
+    }
+
+    pub(super) fn let_go_of_shards(&self, keeps_pages: bool) {
         let shards = self.0.tokens.borrow().shards();
-        shards.into_iter().for_each(|shard| self.let_go_of_shard(shard));
+        shards.into_iter().for_each(|shard| self.let_go_of_shard(shard, keeps_pages));
     }
 
     /// The tokens leave the table at once. Their memory is freed in steps.
-    fn let_go_of_shard(&self, shard: ShardId) {
-        let mut tokens = self.0.tokens.borrow_mut().take_shard(shard);
+    fn let_go_of_shard(&self, shard: ShardId, keeps_pages: bool) {
+        let tokens = self.0.tokens.borrow_mut().take_shard(shard);
         self.0.kernel.expire_shard(shard);
         self.host().charge(Work::Items(tokens.len()));
-        // Reads and writes of a file wait for its own pages to be dropped, so those are tracked one by one.
-        for (token, held) in
-            tokens.extract_if(Token::Pages(Ino(0))..=Token::Pages(Ino(u64::MAX)), |_, _| true)
-        {
+        for ino in self.0.files.in_shard(shard).into_iter().filter(|_| keeps_pages) {
             self.host().charge(Work::Operations(1));
-            self.take_back_loan(&token, &held);
+            tokens
+                .get(&Token::Map(ino))
+                .or(tokens.get(&Token::Inode(ino)))
+                .inspect(|it| self.keep_pages(ino, it));
         }
         if !tokens.is_empty() {
             self.host().spawn(self.clone().free_in_steps(tokens));
@@ -147,15 +176,10 @@ impl Session {
         }
     }
 
-    fn take_back_loan(&self, token: &Token, held: &Held) {
-        if held.lent {
-            let ino = token.ino();
-            self.0.invalidations.track(
-                ino.shard(),
-                held.serial.term,
-                Some(ino),
-                self.0.kernel.drop_pages(ino),
-            );
+    /// Takes [`Token::Map`] in place of a token that has included it, if the file needs that.
+    fn keep_pages(&self, ino: Ino, held: &Held) {
+        if self.0.files.may_have_pages(ino) {
+            self.0.tokens.borrow_mut().hold(Token::Map(ino), held.serial, held.since, self.host().now());
         }
     }
 
@@ -171,27 +195,7 @@ impl Session {
         }
     }
 
-    /// After a write that went past the kernel's pages.
-    pub async fn drop_pages(&self, ino: Ino) {
-        if self.pages_held_since(ino).is_some() {
-            self.let_go(vec![Token::Pages(ino)]);
-        }
-        self.wait_for_pages(ino).await;
-    }
-
     pub async fn wait_for_pages(&self, ino: Ino) {
-        if self.0.invalidations.has_pages(ino) {
-            self.0.invalidations.wait_for_pages(ino).await;
-        }
-    }
-
-    /// Whether the kernel has been told to drop the file's pages, and has not finished.
-    pub fn is_dropping_pages(&self, ino: Ino) -> bool {
-        self.0.invalidations.has_pages(ino)
-    }
-
-    /// Ends as soon as [`Session::is_dropping_pages`] is true.
-    pub async fn until_dropping_pages(&self, ino: Ino) {
-        self.0.invalidations.wait_until_has_pages(ino).await;
+        self.0.invalidations.wait_for_pages(ino).await;
     }
 }

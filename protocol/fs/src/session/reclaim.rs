@@ -62,7 +62,6 @@ impl Session {
         self.host().meters().add("client_locks_lost", 1);
         for file in self.0.files.all() {
             if file.ino == locked.ino || user.is_among(&file.buffer.borrow().users()) {
-                file.lock_losses.update(|losses| losses + 1);
                 self.fence(&file, Error::LockLost);
             }
         }

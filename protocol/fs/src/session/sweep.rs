@@ -7,7 +7,7 @@ use std::time::Duration;
 
 use futures::{StreamExt, stream};
 use larkfs_base::ShardId;
-use larkfs_meta::{Change, Token};
+use larkfs_meta::Change;
 
 use super::{Order, Session};
 
@@ -40,8 +40,7 @@ impl Session {
 
     async fn sweep(&self) {
         let idle = self.0.tokens.borrow().unused_for(TOKEN_IDLE_MAX, self.host().now());
-        let is_needed = |token: &Token| matches!(token, Token::Pages(ino) | Token::Size(ino) if self.0.files.is_open(*ino));
-        self.give_back_in_steps(idle, is_needed).await;
+        self.give_back_in_steps(idle).await;
         self.host().meters().set("client_tokens", self.0.tokens.borrow().len() as u64);
         self.leave_rolls(ROLL_IDLE_MAX).await;
     }

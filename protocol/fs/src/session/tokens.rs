@@ -34,8 +34,6 @@ pub(crate) struct Held {
     pub serial: Serial,
     /// The call that brought it. It has been held ever since.
     pub since: Ticket,
-    /// Whether the kernel may have something under it.
-    pub lent: bool,
     /// For an inode: the last call that brought the right to open it without asking.
     right_to_open: Ticket,
     used: Instant,
@@ -178,7 +176,8 @@ impl Tokens {
         let mut granted = answer.tokens.clone();
         granted.retain(|token| self.let_go.get(token).is_none_or(|&last| last < call));
         granted.sort();
-        for token in granted.iter().filter(|token| !matches!(token, Token::Times(_))) {
+        // A writer's token is kept with its file.
+        for token in granted.iter().filter(|it| !matches!(it, Token::Times(_)) && it.write_mode().is_none()) {
             self.hold(token.clone(), answer.serial, call, now);
         }
         for token in &answer.tokens {
@@ -234,7 +233,7 @@ impl Tokens {
         let held = self.held.entry(token).or_insert_with(|| {
             self.bytes += TOKEN_BYTES;
             let (bytes, known) = (TOKEN_BYTES, Known::Nothing);
-            Held { serial, since, lent: false, right_to_open: Ticket::default(), used: now, bytes, known }
+            Held { serial, since, right_to_open: Ticket::default(), used: now, bytes, known }
         });
         held.serial = held.serial.max(serial);
     }
@@ -290,6 +289,10 @@ impl Tokens {
             }
         }
         listing.complete = last;
+    }
+
+    pub fn has(&self, token: &Token) -> bool {
+        self.held.get(token).is_some()
     }
 
     pub fn get(&mut self, token: &Token, now: Instant) -> Option<&mut Held> {
@@ -390,7 +393,7 @@ impl Tokens {
             return Vec::new();
         }
         // The kernel uses pages without telling us, so they go last.
-        let age = |token: &Token, held: &Held| (matches!(token, Token::Pages(_) | Token::Size(_)), held.used);
+        let age = |token: &Token, held: &Held| (matches!(token, Token::Map(_) | Token::Size(_)), held.used);
         let mut by_age: Vec<_> = self.held.iter().map(|(token, held)| (age(token, held), token)).collect();
         let last = by_age.len() / 16;
         by_age.select_nth_unstable_by_key(last, |&(age, _)| age);

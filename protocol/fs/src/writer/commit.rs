@@ -1,69 +1,29 @@
 //! Committing a file's buffered writes to its manager, once their bytes are stored.
-//!
-//! A file with buffered writes has one task that commits them, so commits keep their order.
 
-use std::cell::Cell;
 use std::rc::Rc;
-use std::time::Duration;
 
-use futures::future::select;
-use larkfs_base::{Ino, Instant, MIB};
-use larkfs_meta::{Attr, Caller, Change, Done, Refusal, Revocation, SetAttr, Token, WRITES_PER_COMMIT_MAX};
+use larkfs_base::{Ino, LeaseId};
+use larkfs_host::Permit;
+use larkfs_meta::{
+    Attr, Basis, Caller, Change, Done, Handover, Refusal, Revocation, SetAttr, Token, WRITES_PER_COMMIT_MAX,
+    Write, WriteMode,
+};
 
-use super::{STUCK_RETRY_PAUSE, Writer};
-use crate::files::buffer::{AttachedChange, Batch, Stage};
-use crate::files::{File, Open, User};
-use crate::session::Order;
+use super::Writer;
+use crate::files::buffer::{Batch, Call, Stage};
+use crate::files::{Activity, File, User};
+use crate::session::{Order, Waiter};
 use crate::{Error, Result};
 
-pub(super) const COMMIT_DELAY: Duration = Duration::from_secs(1);
-const COMMIT_BYTES: usize = 64 * MIB;
 const BATCHES_PER_COMMIT_MAX: usize = 16;
-
-/// What a file's committer should do next.
-enum Step {
-    Commit,
-    Wait(Option<Instant>),
-    End,
-}
 
 impl Writer {
     /// Commits what has been written to the file so far.
     pub async fn commit_writes(&self, ino: Ino) -> Result<()> {
-        let Some(file) = self.files.file(ino) else { return Ok(()) };
-        self.make_durable(&file).await?;
-        if file.owes_stamp() {
-            self.stamp(file.clone()).await;
-        }
-        Ok(())
-    }
-
-    async fn make_durable(&self, file: &Rc<File>) -> Result<()> {
-        self.seal(file);
-        let wanted = {
-            let mut buffer = file.buffer.borrow_mut();
-            let (Some(first), Some(last)) = (buffer.batches.front(), buffer.batches.back()) else {
-                return Ok(());
-            };
-            let wanted = first.number..=last.number;
-            if buffer.flushes.back() < Some(wanted.end()) {
-                buffer.flushes.push_back(*wanted.end());
-            }
-            wanted
-        };
-        file.changed.notify();
+        let Some(file) = self.files.file(ino).filter(|_| self.files.has_writes(ino)) else { return Ok(()) };
         let began = self.session.host().now();
-        let settled = || {
-            let buffer = file.buffer.borrow();
-            match (buffer.batches.front().filter(|first| wanted.contains(&first.number)), buffer.lost) {
-                // What is being tried again may yet land, and what is tentative is about to be taken back.
-                (Some(first), _) if first.sent || first.is_tentative() => None,
-                (Some(first), _) => first.stuck.map(Err),
-                (None, Some((last_lost, error))) if last_lost >= *wanted.start() => Some(Err(error)),
-                (None, _) => Some(Ok(())),
-            }
-        };
-        let outcome = file.changed.wait_for(settled).await;
+        self.seal(&file);
+        let outcome = file.save().await;
         self.session.host().meters().observe("client_flush", self.session.host().now() - began);
         outcome
     }
@@ -77,203 +37,190 @@ impl Writer {
         user: Option<User>,
         caller: Option<Rc<Caller>>,
     ) -> Result<Option<Attr>> {
-        let change = Rc::new(AttachedChange { set, caller, outcome: Cell::new(None) });
+        let call = Rc::new(Call { set: Some(set), caller, ..Call::default() });
         if let Some(last) = file.buffer.borrow_mut().batches.back_mut()
             && set.fits_in_commit()
             // A change of a hidden caller's can be sent back for its kernel to judge, and writes cannot.
-            && change.caller.as_ref().is_none_or(|caller| !caller.is_hidden)
-            && !file.owes_stamp()
-// The batch is held back only for the locks of its own users.
-&& user.is_none_or(|user| last.users.contains(&user))
+            && call.caller.as_ref().is_none_or(|caller| !caller.is_hidden)
+            // The batch is held back only for the locks of its own users.
+            && user.is_none_or(|user| last.users.contains(&user))
             && !last.sent
-            && !last.is_tentative()
-            && last.stores().is_none()
-            && last.then.strong_count() == 0
+            && !last.is_tentative
+            && last.call.strong_count() == 0
         {
-            last.then = Rc::downgrade(&change);
+            last.call = Rc::downgrade(&call);
+            // This is how copying tools end, and their `close` then needs no call.
+            file.tenure.set_finished(true);
         }
         self.commit_writes(file.ino).await?;
-        Ok(change.outcome.get().filter(|attr| change.caller.as_ref().is_none_or(|it| it.acts_as_owner(attr))))
+        let changed = call.outcome.get().and_then(Result::ok);
+        Ok(changed.filter(|attr| call.caller.as_ref().is_none_or(|it| it.acts_as_owner(attr))))
     }
 
-    pub(super) async fn keep_committing(self, open: Open) {
-        let file = &open.file;
-        let mut last_commit = self.session.host().now();
-        loop {
-            match self.next_step(file, last_commit) {
-                Step::Commit => {
-                    self.commit(file).await;
-                    if file.buffer.borrow().stuck().is_some() {
-                        self.give_up_abandoned(file);
-                        self.session.host().sleep(STUCK_RETRY_PAUSE).await;
-                    }
-                    last_commit = self.session.host().now();
-                }
-                Step::Wait(Some(deadline)) => {
-                    drop(select(file.changed.notified(), self.session.host().sleep_until(deadline)).await)
-                }
-                Step::Wait(None) => file.changed.notified().await,
-                Step::End => break,
-            }
-        }
-        self.dirty.files.borrow_mut().remove(&file.ino);
-    }
-
-    fn next_step(&self, file: &Rc<File>, last_commit: Instant) -> Step {
-        let now = self.session.host().now();
-        let seal_time = file.buffer.borrow_mut().open_batch().map(|batch| batch.begun + COMMIT_DELAY);
-        if seal_time.is_some_and(|time| time <= now) {
-            self.seal(file);
-        }
-        let seal_time = seal_time.filter(|&time| time > now);
-        self.give_up_abandoned(file);
-
-        let mut buffer = file.buffer.borrow_mut();
-        let Some(first) = buffer.batches.front().map(|first| first.number) else {
-            buffer.flushes.clear();
-            return Step::End;
-        };
-        buffer.flushes.retain(|&last| last >= first);
-        let ready = buffer.batches.iter().take_while(|batch| matches!(batch.stage, Stage::Ready(_)));
-        let (count, bytes) =
-            ready.clone().fold((0, 0), |(count, bytes), batch| (count + 1, bytes + batch.bytes));
-        let writes: usize = ready.clone().map(Batch::write_count).sum();
-        // The longer a round of stores waits, the likelier it is that its pages are changed.
-        let ready_stores = ready.clone().any(|batch| batch.stores().is_some());
-        let Some(last_ready) = ready.last() else { return Step::Wait(seal_time) };
-        let commit_time = last_commit + COMMIT_DELAY;
-        let due = buffer.flushes.front().is_some_and(|&last| last <= last_ready.number)
-            || buffer.batches.get(count).is_some_and(|next| next.stuck.is_some() || next.awaits_its_turn())
-            || last_ready.stuck.is_some()
-            || ready_stores
-            || now >= commit_time
-            || bytes >= COMMIT_BYTES
-            || writes >= WRITES_PER_COMMIT_MAX
-            || self.dirty.writers_waiting.get() > 0;
-        if due {
-            Step::Commit
-        } else {
-            Step::Wait(Some(seal_time.map_or(commit_time, |time| time.min(commit_time))))
-        }
+    /// `None` if anything has had to be waited for that may have changed what is to be done.
+    async fn take_turn(&self, file: &File) -> Option<(LeaseId, Permit)> {
+        let users = || file.buffer.borrow().users();
+        let lease = self.session.await_locks(Some(file), &users()).await;
+        let turn = file.take_turn().await;
+        let is_unchanged = self.session.sync_lease().is_some_and(|it| it.id == lease)
+            && !self.session.must_await_locks(Some(file), &users())
+            && file.tenure.untold_loss().is_none();
+        is_unchanged.then_some((lease, turn))
     }
 
     /// Commits the batches at the front that are ready, or as many of them as one commit may hold.
-    async fn commit(&self, file: &Rc<File>) {
-        let ino = file.ino;
-        self.session.await_marks(file).await;
-        let users = file.buffer.borrow().users();
-        let lease = self.session.await_locks(Some(file), &users).await;
-        let turn = file.take_turn().await;
-        self.give_up_abandoned(file);
-        if self.session.must_await_locks(Some(file), &file.buffer.borrow().users()) {
-            return;
-        }
-        let lock_losses = file.lock_losses.get();
-        let (mut writes, mut mtime, mut appends, mut revoke) = (Vec::new(), None, false, Revocation::Nothing);
-        let (mut attached, mut is_tentative) = (None, false);
-        let is_ready = |batch: &&mut Batch| matches!(batch.stage, Stage::Ready(_));
-        for batch in
-            file.buffer.borrow_mut().batches.iter_mut().take_while(is_ready).take(BATCHES_PER_COMMIT_MAX)
+    pub(super) async fn commit(&self, file: &Rc<File>) {
+        let Some((lease, _turn)) = self.take_turn(file).await.filter(|_| file.may_commit()) else { return };
+        let (ino, tenure, host) = (file.ino, &file.tenure, self.session.host());
+        let (mut writes, mut revoke, mut call, mut merged_at) = (Vec::new(), Revocation::Nothing, None, None);
+        let is_parting = !file.has_token_for_first();
+        let fits = |batch: &&mut Batch| {
+            batch.is_ready()
+                && batch.truncation().is_none()
+                && !batch.has_lost_its_caller()
+                && (is_parting || Some(batch.mode()) <= tenure.token())
+        };
+        let mut waiter = None;
+        for batch in file.buffer.borrow_mut().batches.iter_mut().take_while(fits).take(BATCHES_PER_COMMIT_MAX)
         {
             if writes.len() + batch.write_count() > WRITES_PER_COMMIT_MAX {
                 break;
             }
             batch.sent = true;
             writes.extend(batch.writes());
-            mtime = Some(batch.mtime);
             revoke = revoke.max(batch.revoke);
-            appends |= batch.has_appends();
-            is_tentative |= batch.is_tentative();
-            attached = batch.then.upgrade();
-            if attached.is_some() || batch.stores().is_some() {
+            merged_at = merged_at.or(batch.merged.as_ref().map(|it| it.version));
+            waiter = waiter.or(batch.is_tentative.then(|| Waiter::new(batch.call.clone())));
+            call = batch.call.upgrade().filter(|call| call.set.is_some());
+            if call.is_some() {
                 break;
             }
         }
-        let Some(mtime) = mtime else { return };
-        let then = attached.as_ref().map(|change| change.set);
-        let caller = attached.as_ref().and_then(|change| change.caller.clone());
-        let is_awaited_and_last = {
-            let buffer = file.buffer.borrow();
-            let is_awaited = |last: &Batch| buffer.flushes.back() >= Some(&last.number);
-            buffer.batches.back().is_some_and(|last| last.sent && last.is_last_round() && is_awaited(last))
-        };
-        let listing = is_awaited_and_last.then(|| self.session.begin_leaving(file)).flatten();
-        let order = Order::new(
-            ino.shard(),
-            Change::Commit {
-                ino,
-                writes,
-                mtime,
-                revoke,
-                then,
-                is_last: listing.is_some(),
-                skips_wait: false,
-            },
-            vec![Token::Inode(ino)],
-        );
-        let outcome = self.session.submit(Order { only_under: Some(lease), caller, ..order }).await.outcome;
-
-        if listing.is_some() {
-            self.session.end_leaving(file, listing.filter(|_| !matches!(outcome, Ok(Done::Inode(_)))));
+        let (sent, all) = (file.buffer.borrow().sent_count(), file.buffer.borrow().batches.len());
+        if sent == 0 {
+            return;
         }
-        let sent = file.buffer.borrow().batches.iter().take_while(|batch| batch.sent).count();
-        let is_unlocked_or_still_locked = file.lock_losses.get() == lock_losses;
+        let basis =
+            tenure.token().filter(|_| !is_parting).map(|mode| Basis { version: tenure.basis(), mode });
+        let merged = merged_at.map(|version| Basis { version, mode: WriteMode::Write });
+        writes.extend(basis.into_iter().chain(merged).map(Write::ExpectBasis));
+
+        let is_last = sent == all && self.is_done_with(file);
+        let _returning = is_last.then(|| file.begin(Activity::Returning));
+        let mtime = file.buffer.borrow().shown_time(host.now()).unwrap_or(host.wall_clock());
+        let (then, caller) = call.map_or((None, None), |call| (call.set, call.caller.clone()));
+        let change = Change::Commit { ino, writes, mtime, revoke, then, is_last, skips_wait: false };
+        let unused = (is_last && !self.files.may_have_pages(ino)).then_some(Token::Map(ino));
+        let order = Order {
+            only_under: Some(lease),
+            handover: Some(if is_parting { Handover::Part } else { Handover::Keep }),
+            time: then.is_none().then_some(mtime),
+            caller,
+            waiter,
+            ..Order::new(ino.shard(), change, [Token::Inode(ino)].into_iter().chain(unused).collect())
+        };
+        let outcome = self.session.submit(order).await.outcome;
         self.dirty.lacks_metadata_room.set(outcome == Err(Refusal::NoSpace));
         match outcome {
             Ok(Done::Inode(attr)) => {
-                attached.inspect(|change| change.outcome.set(Some(attr)));
-                let mut buffer = file.buffer.borrow_mut();
-                buffer.size_hint = buffer.size_hint.max(attr.size);
-                self.dirty.last_saved.set(self.session.host().now());
-                for batch in buffer.batches.iter().take(sent) {
-                    batch.saved().inspect(|saved| self.cache.offer(saved.segment(), batch.data()));
-                    batch.tell_caller(Ok(()));
-                }
-                match buffer.batches.front_mut().filter(|first| !first.is_last_round()) {
-                    Some(unfinished) => {
-                        unfinished.end_round();
-                        self.start_saving(file, unfinished);
-                    }
-                    None => drop(buffer.batches.drain(..sent)),
-                }
-                if buffer.batches.is_empty() {
-                    self.session.note_all_saved(file);
-                }
-                self.session.host().meters().add("client_commits", 1);
-            }
-            // Writes whose lock was lost meanwhile get no second try.
-            Err(refusal @ (Refusal::Fenced | Refusal::Changed)) if is_unlocked_or_still_locked => {
-                for batch in file.buffer.borrow_mut().batches.iter_mut().take(sent) {
-                    batch.sent = false;
-                    batch.refusals += u32::from(refusal == Refusal::Changed);
-                    self.start_saving(file, batch);
-                }
-                let is_fenced = refusal == Refusal::Fenced;
-                let meter = if is_fenced { "client_commits_fenced" } else { "client_merges_refused" };
-                self.session.host().meters().add(meter, 1);
-            }
-            // The next try finds out whether the writes are still wanted.
-            Ok(Done::Withdrawn) | Err(Refusal::NoSpace) if is_unlocked_or_still_locked => {
-                for batch in file.buffer.borrow_mut().batches.iter_mut().take(sent) {
-                    batch.sent = false;
-                    batch.stuck = outcome.as_ref().err().map(|_| Error::NoSpace);
+                self.note_committed(file, attr);
+                tenure.note_committed(&attr);
+                if is_last {
+                    tenure.note_unmarked();
                 }
             }
-            failed => {
-                let error = match failed {
-                    Ok(_) | Err(Refusal::Fenced | Refusal::Changed) => Error::LockLost,
-                    Err(refusal) => refusal.into(),
-                };
-                file.buffer.borrow_mut().batches.iter_mut().for_each(|batch| batch.sent = false);
-                self.session.fence(file, error);
+            outcome => {
+                let is_merge_outdated = merged_at.is_some_and(|at| basis.is_none_or(|it| at < it.version));
+                self.note_refused(file, outcome.err(), is_merge_outdated);
             }
         }
         file.commits.update(|commits| commits + 1);
-        drop(turn);
-        file.changed.notify();
-        if appends || is_tentative {
-            // A fill that could not wait for them has left them out.
-            self.session.let_go(vec![Token::Pages(ino)]);
+        file.note_change();
+    }
+
+    /// Makes the truncation that is in place `index`. The batches before it are moot, but only if it succeeds.
+    pub(super) async fn truncate_at(&self, file: &Rc<File>, index: usize) {
+        let Some((lease, turn)) = self.take_turn(file).await else { return };
+        let (ino, tenure) = (file.ino, &file.tenure);
+        let call = file.buffer.borrow().batches.get(index).and_then(|batch| batch.call.upgrade());
+        let Some((set, call)) = call.and_then(|call| Some((call.set.filter(|it| it.size.is_some())?, call)))
+        else {
+            return;
+        };
+        let handover = match () {
+            () if tenure.token() == Some(WriteMode::Write) => Handover::Keep,
+            () if file.may_part() => Handover::Part,
+            () if self.files.is_open_for_writing(file) && !self.is_stopping() => {
+                Handover::Take(WriteMode::Write)
+            }
+            () => Handover::Borrow,
+        };
+        let waits = !matches!(handover, Handover::Keep | Handover::Part);
+        let _asking = waits.then(|| file.begin(Activity::AskingToWrite));
+        // It may wait for a recall from this very node, and that for a look at the file.
+        let _turn = (!waits).then_some(turn);
+        let order = Order {
+            only_under: Some(lease),
+            handover: Some(handover),
+            caller: call.caller.clone(),
+            waiter: Some(Waiter::new(Rc::downgrade(&call))),
+            ..Order::new(ino.shard(), Change::SetAttr { ino, set }, vec![Token::Inode(ino)])
+        };
+        drop(call);
+        file.buffer.borrow_mut().batches.range_mut(..=index).for_each(|batch| batch.sent = true);
+        let must_part =
+            file.changed.wait_until(|| waits && (file.may_part() || tenure.is(Activity::Returning)));
+        let answer = self.session.submit_unless(order, must_part).await;
+        if let Ok(Done::Inode(attr)) = answer.outcome {
+            self.note_committed(file, attr);
+            match handover {
+                Handover::Take(_) => self.note_taken(file, lease, &attr, &answer),
+                Handover::Borrow => tenure.note_seen(&attr),
+                _ => tenure.note_committed(&attr),
+            }
+        } else {
+            if let Err(refusal) = answer.outcome
+                && let Some(refused) = file.buffer.borrow_mut().batches.remove(index)
+            {
+                refused.tell_caller(Err(refusal.into()));
+            }
+            self.note_refused(file, None, false);
         }
+        file.commits.update(|commits| commits + 1);
+        file.note_change();
+    }
+
+    fn note_committed(&self, file: &File, attr: Attr) {
+        let mut buffer = file.buffer.borrow_mut();
+        let sent = buffer.sent_count();
+        for batch in buffer.batches.drain(..sent) {
+            batch.saved().inspect(|saved| self.cache.offer(saved.segment(), batch.data()));
+            batch.tell_caller(Ok(attr));
+        }
+        buffer.note_committed_size(attr.size);
+        self.dirty.last_saved.set(self.session.host().now());
+        self.session.host().meters().add("client_commits", 1);
+    }
+
+    /// Without a `refusal`, the commit was withdrawn.
+    fn note_refused(&self, file: &Rc<File>, refusal: Option<Refusal>, is_merge_outdated: bool) {
+        let mut fenced = None;
+        for batch in file.buffer.borrow_mut().batches.iter_mut().take_while(|batch| batch.sent) {
+            (batch.sent, fenced) = (false, fenced.or(batch.fenced));
+            match refusal {
+                None => {}
+                Some(Refusal::NoSpace) => batch.stuck = Some(Error::NoSpace),
+                Some(Refusal::Fenced) => self.start_saving(file, batch),
+                Some(Refusal::Overtaken) if is_merge_outdated && batch.merged.is_none() => {}
+                Some(Refusal::Overtaken) if is_merge_outdated => {
+                    (batch.merged, batch.stage) = (None, Stage::Unmerged)
+                }
+                Some(refusal) => fenced = fenced.or(Some(refusal.into())),
+            }
+        }
+        if refusal == Some(Refusal::Fenced) {
+            self.session.host().meters().add("client_commits_fenced", 1);
+        }
+        fenced.inspect(|&error| self.session.fence(file, error));
     }
 }

@@ -1,47 +1,55 @@
-//! Calls that return only once their edits are committed, and that leave no trace if they fail.
+//! Changes that are committed before their call returns, or else do nothing.
 //!
-//! Such a call's edits are *tentative*. They have a batch of their own, which no reader sees. It is taken back if it
-//! finds no room or its caller goes away, but never while a commit that names it is unanswered.
+//! They go through the buffer like any write, so that they keep their place among the others.
 
-use std::cell::Cell;
 use std::rc::Rc;
 
 use larkfs_host::Permit;
-use larkfs_meta::Revocation;
+use larkfs_meta::{Attr, Caller, Revocation, SetAttr};
 
 use super::Writer;
 use crate::Result;
-use crate::files::buffer::Edit;
+use crate::files::buffer::Call;
+use crate::files::edit::Edit;
 use crate::files::{File, User};
 
 impl Writer {
-    /// Commits `edits` all together, behind the file's earlier writes.
+    pub async fn truncate(
+        &self,
+        file: &Rc<File>,
+        set: SetAttr,
+        user: Option<User>,
+        caller: Option<Rc<Caller>>,
+    ) -> Result<Attr> {
+        assert!(set.size.is_some());
+        let call = Call { set: Some(set), caller, ..Call::default() };
+        self.commit_or_take_back(file, call, user, [], None, Revocation::Nothing).await
+    }
+
     pub(super) async fn commit_or_take_back(
         &self,
         file: &Rc<File>,
+        call: Call,
         user: Option<User>,
         edits: impl IntoIterator<Item = Edit>,
-        mut room: Option<Permit>,
+        room: Option<Permit>,
         revoke: Revocation,
-    ) -> Result<()> {
-        let (host, outcome) = (self.session.host(), Rc::new(Cell::new(None)));
-        file.writes.update(|writes| writes + 1);
+    ) -> Result<Attr> {
+        scopeguard::defer!(file.changed.notify());
+        let (call, now) = (Rc::new(call), self.session.host().now());
         self.seal(file);
+        file.note_write();
         {
             let mut buffer = file.buffer.borrow_mut();
-            for edit in edits {
-                buffer.push(edit, room.take(), revoke, host.now(), host.wall_clock());
-            }
-            let Some(batch) = buffer.open_batch() else { return Ok(()) };
-            batch.outcome = Some(Rc::downgrade(&outcome));
+            edits.into_iter().for_each(|edit| _ = buffer.push(edit, now));
+            let batch = buffer.begin_batch(now);
+            (batch.is_tentative, batch.call, batch.revoke) = (true, Rc::downgrade(&call), revoke);
             batch.users.extend(user);
-            let number = batch.number;
-            buffer.flushes.push_back(number);
+            batch.room.extend(room);
+            buffer.begin_flush();
         }
         self.seal(file);
-        self.start_committing(file);
-        // The committer must hear of a caller that goes away.
-        scopeguard::defer!(file.changed.notify());
-        file.changed.wait_for(|| outcome.get()).await
+        self.start_committer(file);
+        file.changed.wait_for(|| call.outcome.get()).await
     }
 }

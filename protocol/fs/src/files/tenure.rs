@@ -1,0 +1,174 @@
+//! This node's standing as the writer of one file: its token, its mark, and the version that its writes rest on.
+//!
+//! Writes that outlast their token are *stranded*. That happens when the lease ends, or when a recall finds no room for
+//! them. They are saved later if the contents have not changed meanwhile, and otherwise the file is fenced.
+
+use std::cell::Cell;
+
+use larkfs_base::{Instant, LeaseId};
+use larkfs_meta::{Attr, WriteMode};
+
+/// What the node is in the middle of. Several tasks may be at each.
+#[derive(Clone, Copy)]
+pub(crate) enum Activity {
+    /// The file has been created, and has no handle yet.
+    Opening,
+    AwaitingAppend,
+    AwaitingWrite,
+    /// A request for a writer's token has no answer yet.
+    AskingToWrite,
+    AskingToMap,
+    /// The writer's token is going, so no further write is accepted.
+    Returning,
+    /// The kernel has pages that no token covers any more.
+    DroppingPages,
+    /// Those pages are from an earlier lease, so no manager waits for them.
+    DroppingOldPages,
+    /// The manager is waiting for the pages to go, and accepts a parting commit.
+    Parting,
+}
+
+#[derive(Default)]
+pub(crate) struct Tenure {
+    token: Cell<Option<WriteMode>>,
+    /// When the last token came that was asked for.
+    granted_at: Cell<Instant>,
+    /// The lease under which the mark was last set. It may have gone since, with an emptying.
+    mark: Cell<Option<LeaseId>>,
+    /// The latest [`Attr::version`] that has been seen under a token, and the size then.
+    version: Cell<u64>,
+    size: Cell<u64>,
+    stranded_at: Cell<Option<u64>>,
+    /// Writes that rested on this version have been dropped, and the manager has yet to hear.
+    lost_at: Cell<Option<u64>>,
+    has_written: Cell<bool>,
+    /// Whether a program has vouched for the file since the last write, as with `close` or `fsync`.
+    is_finished: Cell<bool>,
+    activities: [Cell<usize>; Activity::Parting as usize + 1],
+}
+
+impl Tenure {
+    pub fn token(&self) -> Option<WriteMode> {
+        self.token.get()
+    }
+
+    /// Whether a write may be accepted, if the lease is valid.
+    pub fn permits(&self, mode: WriteMode) -> bool {
+        self.token() >= Some(mode)
+            && !self.is_stranded()
+            && !self.is(Activity::Returning)
+            && !self.is(Activity::DroppingPages)
+    }
+
+    /// The token that programs are waiting for.
+    pub fn wanted(&self) -> Option<WriteMode> {
+        let append = self.is(Activity::AwaitingAppend).then_some(WriteMode::Append);
+        self.is(Activity::AwaitingWrite).then_some(WriteMode::Write).or(append)
+    }
+
+    pub fn is(&self, activity: Activity) -> bool {
+        self.activities[activity as usize].get() > 0
+    }
+
+    pub(super) fn begin(&self, activity: Activity) {
+        self.activities[activity as usize].update(|count| count + 1);
+    }
+
+    pub(super) fn end(&self, activity: Activity) {
+        self.activities[activity as usize].update(|count| count - 1);
+    }
+
+    pub fn note_grant(&self, mode: Option<WriteMode>, now: Instant) {
+        self.token.update(|held| held.max(mode));
+        self.granted_at.set(now);
+    }
+
+    pub fn granted_at(&self) -> Instant {
+        self.granted_at.get()
+    }
+
+    pub fn drop_token(&self) {
+        self.token.set(None);
+    }
+
+    pub fn mark(&self) -> Option<LeaseId> {
+        self.mark.get()
+    }
+
+    pub fn note_marked(&self, lease: LeaseId) {
+        self.mark.set(Some(lease));
+        self.has_written.set(true);
+    }
+
+    pub fn note_unmarked(&self) {
+        self.mark.set(None);
+        self.drop_token();
+    }
+
+    pub fn has_written(&self) -> bool {
+        self.has_written.get()
+    }
+
+    pub fn is_finished(&self) -> bool {
+        self.is_finished.get()
+    }
+
+    pub fn set_finished(&self, is_finished: bool) {
+        self.is_finished.set(is_finished);
+    }
+
+    pub fn note_seen(&self, attr: &Attr) {
+        if attr.version >= self.version.get() {
+            self.version.set(attr.version);
+            self.size.set(attr.size);
+        }
+    }
+
+    pub fn committed_size(&self) -> u64 {
+        self.size.get()
+    }
+
+    /// A commit that was sent under a token has been applied. Its answer may come under a later lease.
+    pub fn note_committed(&self, attr: &Attr) {
+        self.note_seen(attr);
+        self.stranded_at.update(|basis| basis.map(|it| it.max(attr.version)));
+    }
+
+    /// The version that the buffered writes and the kernel's dirty pages rest on.
+    pub fn basis(&self) -> u64 {
+        self.stranded_at.get().unwrap_or(self.version.get())
+    }
+
+    pub fn is_stranded(&self) -> bool {
+        self.stranded_at.get().is_some()
+    }
+
+    pub fn strand(&self) {
+        self.strand_at(self.basis());
+    }
+
+    pub fn strand_at(&self, basis: u64) {
+        self.stranded_at.set(Some(basis));
+    }
+
+    /// The stranded writes have a token again, or there are none left.
+    pub fn refloat(&self) {
+        self.stranded_at.set(None);
+    }
+
+    /// The token goes with the mark that is about to become a loss.
+    pub fn note_loss(&self) {
+        self.lost_at.set(Some(self.basis()));
+        self.has_written.set(false);
+        self.drop_token();
+    }
+
+    pub fn untold_loss(&self) -> Option<u64> {
+        self.lost_at.get()
+    }
+
+    pub fn note_loss_told(&self, version: u64) {
+        self.lost_at.update(|lost_at| lost_at.filter(|&it| it != version));
+        self.note_unmarked();
+    }
+}

@@ -1,0 +1,174 @@
+//! Getting an open file's [`Token::Map`], and giving up that and its writer's token.
+//!
+//! A recall has three steps. The kernel finishes the write that it is in the middle of. It then hands over its dirty pages
+//! and drops them all. Last, the writes are committed, or are stranded if they cannot be.
+
+use std::rc::Rc;
+use std::time::Duration;
+
+use larkfs_base::Ino;
+use larkfs_meta::{Answer, Fact, Purpose, Query, Token};
+
+use super::Session;
+use crate::Result;
+use crate::files::{Activity, File};
+
+/// A token that was asked for is kept at least this long, or nodes that take turns at a file might never get to use it.
+const TENURE_MIN: Duration = Duration::from_millis(5);
+/// A recall may overtake the grant that it is for. It may also come before that grant is made, and so waits only this long.
+const OVERTAKEN_GRANT_WAIT: Duration = Duration::from_millis(50);
+/// The token is withheld only while a change to the file is under way.
+const ASK_AGAIN_PAUSE: Duration = Duration::from_millis(2);
+
+impl Session {
+    /// Whether the kernel may be given pages of the file at this instant.
+    pub fn holds_map(&self, file: &File) -> bool {
+        self.sync_lease().is_some() && is_calm(file) && self.has_map(file.ino)
+    }
+
+    /// Whether the manager knows that the kernel may have pages of the file.
+    pub fn covers_pages(&self, file: &File) -> bool {
+        self.has_map(file.ino) || file.tenure.is(Activity::DroppingPages)
+    }
+
+    fn has_map(&self, ino: Ino) -> bool {
+        let tokens = self.0.tokens.borrow();
+        tokens.has(&Token::Inode(ino)) || tokens.has(&Token::Map(ino))
+    }
+
+    pub async fn acquire_map(&self, file: &Rc<File>) -> Result<()> {
+        loop {
+            self.wait_for_lease().await;
+            file.await_verdict().await;
+            if self.holds_map(file) {
+                return Ok(());
+            }
+            if !is_calm(file) || file.tenure.is(Activity::AskingToMap) {
+                file.changed.notified().await;
+                continue;
+            }
+            let asking = file.begin(Activity::AskingToMap);
+            self.ask(Query::Inode { ino: file.ino, from: 0, purpose: Purpose::Map }).await.outcome?;
+            drop(asking);
+            match self.has_map(file.ino) {
+                true => file.tenure.note_grant(None, self.host().now()),
+                false => self.host().sleep(ASK_AGAIN_PAUSE).await,
+            }
+        }
+    }
+
+    pub(super) fn note_versions<T>(&self, answer: &Answer<T>) {
+        for fact in &answer.facts {
+            if let Fact::Inode(view) = fact
+                && let Some(file) = self.0.files.file(view.attr.ino).filter(|it| self.has_map(it.ino))
+                // The buffer still has writes that this may include.
+                && !file.is_committing()
+            {
+                file.tenure.note_seen(&view.attr);
+            }
+        }
+    }
+
+    /// Does what the recall of `tokens` asks of an open file. Returns whether its writes are saved, if they were asked for.
+    pub(super) async fn yield_file(&self, file: &Rc<File>, tokens: &[Token]) -> bool {
+        let ino = file.ino;
+        let is_writer_recalled = tokens.iter().any(|it| it.ino() == ino && it.write_mode().is_some());
+        let is_map_recalled = tokens.contains(&Token::Map(ino));
+        if is_writer_recalled || is_map_recalled {
+            self.await_end_of_tenure(file, is_writer_recalled, is_map_recalled).await;
+            self.give_up(file, is_writer_recalled, is_map_recalled).await;
+            // The recall of the gate may have begun a drop of its own.
+            file.changed.wait_until(|| !is_map_recalled || !file.is_giving_up_map()).await;
+        } else if tokens.contains(&Token::Gate(ino)) {
+            // The pages are about to be out of date, so none may be filled from this instant on.
+            let (session, open, dropping) =
+                (self.clone(), self.0.files.count_open(ino), file.begin(Activity::DroppingPages));
+            self.let_go_of_map(ino);
+            self.host().spawn(async move {
+                session.give_up(&open.file, false, true).await;
+                drop(dropping);
+            });
+        } else if tokens.contains(&Token::Unsaved(ino)) {
+            self.collect_stores(ino).await;
+            let saved = file.save().await;
+            file.await_loss_told().await;
+            return saved.is_ok();
+        }
+        true
+    }
+
+    async fn await_end_of_tenure(&self, file: &File, of_writer: bool, of_map: bool) {
+        let tenure = &file.tenure;
+        let is_on_its_way = || {
+            of_writer && tenure.is(Activity::AskingToWrite) && tenure.token().is_none()
+                || of_map && tenure.is(Activity::AskingToMap) && !self.has_map(file.ino)
+        };
+        let arrived = file.changed.wait_until(|| !is_on_its_way());
+        let _or_it_was_not_sent = self.host().timeout(OVERTAKEN_GRANT_WAIT, arrived).await;
+        if tenure.granted_at() + TENURE_MIN > self.host().now() {
+            self.host().sleep_until(tenure.granted_at() + TENURE_MIN).await;
+        }
+    }
+
+    async fn give_up(&self, file: &Rc<File>, writing: bool, map: bool) {
+        let (ino, tenure) = (file.ino, &file.tenure);
+        // Their stores may be waiting for the very token that is being recalled.
+        let map = map && !tenure.is(Activity::DroppingOldPages);
+        let _parting =
+            (map && !tenure.is_stranded() && self.covers_pages(file)).then(|| file.begin(Activity::Parting));
+        let _paused = match self.0.files.is_open_for_writing(file) {
+            true => Some(self.0.kernel.pause_writes(ino).await),
+            false => None,
+        };
+        let _returning = writing.then(|| file.begin(Activity::Returning));
+        let _dropping = map.then(|| file.begin(Activity::DroppingPages));
+        if map {
+            self.let_go_of_map(ino);
+            if self.0.files.may_have_pages(ino) {
+                self.0.kernel.drop_pages(ino).await;
+            }
+        }
+        let may_commit = || file.may_commit() && (writing || file.buffer.borrow().mode() > tenure.token());
+        while may_commit() && !file.buffer.borrow().batches.is_empty() {
+            if file.save_while(may_commit).await != Some(Ok(())) {
+                break;
+            }
+        }
+        if writing {
+            // A commit that is sent again must not land after the next writer's grant.
+            file.changed.wait_until(|| tenure.token().is_none() || !file.is_committing()).await;
+            tenure.drop_token();
+        }
+        if file.buffer.borrow().has_accepted() && file.buffer.borrow().mode() > tenure.token() {
+            tenure.strand();
+        }
+    }
+
+    /// The lease has changed, and all tokens have gone with the old one.
+    pub(super) fn strand_files(&self) {
+        for file in self.0.files.all() {
+            file.tenure.drop_token();
+            file.tenure.strand();
+            let dropping = [Activity::DroppingOldPages, Activity::DroppingPages].map(|it| file.begin(it));
+            if self.0.files.may_have_pages(file.ino) {
+                let dropped = self.0.kernel.drop_pages(file.ino);
+                self.host().spawn(async move { drop((dropped.await, dropping)) });
+            }
+        }
+    }
+
+    fn let_go_of_map(&self, ino: Ino) {
+        self.let_go(vec![Token::Inode(ino), Token::Map(ino)]);
+    }
+
+    /// See [`Kernel::drain`](crate::Kernel::drain).
+    pub async fn collect_stores(&self, ino: Ino) {
+        if self.0.files.may_be_mapped_for_writing(ino) {
+            self.0.kernel.drain(ino).await;
+        }
+    }
+}
+
+fn is_calm(file: &File) -> bool {
+    !file.tenure.is(Activity::DroppingPages) && !file.tenure.is_stranded()
+}

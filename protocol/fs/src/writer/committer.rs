@@ -1,0 +1,152 @@
+//! The task that makes all of one file's commits, and all of its calls about the writer's token and mark.
+//!
+//! It makes one call at a time, so none of them can overtake another. Everybody else only says what is wanted.
+
+use std::rc::Rc;
+
+use futures::future::select;
+use larkfs_base::{Instant, MIB};
+use larkfs_meta::{Basis, Marking, WRITES_PER_COMMIT_MAX, WriteMode};
+
+use super::{STUCK_RETRY_PAUSE, Writer};
+use crate::files::buffer::{Batch, COMMIT_DELAY, Stage};
+use crate::files::{Activity, File, Open};
+
+const COMMIT_BYTES: usize = 64 * MIB;
+
+/// What a file's committer should do next.
+enum Step {
+    Acquire(WriteMode),
+    Mark(Marking),
+    Merge,
+    Commit,
+    /// The batch in this place is a truncation.
+    Truncate(usize),
+    Wait(Option<Instant>),
+    End,
+}
+
+impl Writer {
+    /// Makes sure that the file has a committer. That ends when it has nothing left to do.
+    pub fn start_committer(&self, file: &File) {
+        if self.dirty.files.borrow_mut().insert(file.ino) {
+            self.session.host().spawn(self.clone().keep_committing(self.files.count_open(file.ino)));
+        }
+    }
+
+    async fn keep_committing(self, open: Open) {
+        let (file, host) = (&open.file, self.session.host());
+        let mut last_commit = host.now();
+        loop {
+            match self.next_step(file, last_commit) {
+                Step::Acquire(mode) => self.ask_for_token(file, mode).await,
+                Step::Mark(marking) => self.send_mark(file, marking).await,
+                Step::Merge => self.merge_first(file).await,
+                Step::Truncate(index) => self.truncate_at(file, index).await,
+                Step::Commit => {
+                    self.commit(file).await;
+                    last_commit = host.now();
+                }
+                Step::Wait(Some(deadline)) => {
+                    drop(select(file.changed.notified(), host.sleep_until(deadline)).await)
+                }
+                Step::Wait(None) => file.changed.notified().await,
+                Step::End => break,
+            }
+        }
+        self.dirty.files.borrow_mut().remove(&file.ino);
+    }
+
+    fn next_step(&self, file: &Rc<File>, last_commit: Instant) -> Step {
+        let seal_time = self.tidy(file);
+        let (tenure, buffer) = (&file.tenure, file.buffer.borrow());
+        if let Some(version) = tenure.untold_loss() {
+            return Step::Mark(Marking::Lost(Basis { version, mode: WriteMode::Write }));
+        }
+        let first = buffer.batches.front();
+        if let Some(index) = first.and_then(Batch::truncation).map(|_| 0).or(buffer.emptying_behind_stuck()) {
+            return Step::Truncate(index);
+        }
+        let commit_time = self.commit_time(file, last_commit).filter(|_| file.may_commit());
+        if commit_time.is_some_and(|time| time <= self.session.host().now()) {
+            return if first.is_some_and(Batch::is_ready) { Step::Commit } else { Step::Merge };
+        }
+        if let Some(mode) = self.token_to_ask_for(file) {
+            return Step::Acquire(mode);
+        }
+        match tenure.mark() {
+            Some(_) if first.is_none() && self.is_done_with(file) => Step::Mark(Marking::Clear),
+            Some(lease) if !tenure.is_stranded() && self.session.lease().is_some_and(|it| it != lease) => {
+                Step::Mark(Marking::Renew)
+            }
+            None if first.is_none() && tenure.wanted().is_none() => Step::End,
+            _ => Step::Wait(seal_time.into_iter().chain(commit_time).min()),
+        }
+    }
+
+    /// Drops what must not wait, and seals the open batch if that is due. Otherwise returns when it will be.
+    fn tidy(&self, file: &Rc<File>) -> Option<Instant> {
+        self.session.sync_lease();
+        if file.buffer.borrow_mut().take_back() {
+            file.note_change();
+        }
+        if !self.files.is_open_for_writing(file) {
+            // Room may be hours in coming, and nobody is left to want the writes then.
+            let stuck = file.buffer.borrow().stuck();
+            stuck.inspect(|&error| self.session.fence(file, error));
+            file.buffer.borrow_mut().begin_flush();
+        }
+        let seal_time = file
+            .buffer
+            .borrow_mut()
+            .open_batch()
+            .map(|it| it.seal_time.max(it.awaits_piece_until.unwrap_or_default()))?;
+        if seal_time > self.session.host().now() && !file.buffer.borrow().is_flushing_all() {
+            return Some(seal_time);
+        }
+        self.seal(file);
+        None
+    }
+
+    /// When the first batches should be merged or committed, if they can be.
+    fn commit_time(&self, file: &File, last_commit: Instant) -> Option<Instant> {
+        let buffer = file.buffer.borrow();
+        let is_unmerged = |batch: &Batch| matches!(batch.stage, Stage::Unmerged);
+        let first = buffer.batches.front().filter(|first| first.is_ready() || is_unmerged(first))?;
+        if first.stuck.is_some() {
+            return Some(last_commit + STUCK_RETRY_PAUSE);
+        }
+        let ready = buffer.batches.iter().take_while(|batch| batch.is_ready());
+        let count = ready.clone().count();
+        let is_urgent = buffer.would_end_a_flush(count)
+            || first.stores().is_some()
+            || buffer.batches.get(count).is_some_and(|next| next.stuck.is_some() || is_unmerged(next))
+            || ready.clone().map(|batch| batch.bytes).sum::<usize>() >= COMMIT_BYTES
+            || ready.map(Batch::write_count).sum::<usize>() >= WRITES_PER_COMMIT_MAX
+            || self.dirty.writers_waiting.get() > 0;
+        Some(if is_urgent { last_commit } else { last_commit + COMMIT_DELAY })
+    }
+
+    fn token_to_ask_for(&self, file: &File) -> Option<WriteMode> {
+        let (tenure, buffer) = (&file.tenure, file.buffer.borrow());
+        // The program may have closed its descriptor, and only then begun to fill its mapping.
+        let may_store = tenure.has_written() && tenure.mark().is_none() && self.files.may_have_stores(file);
+        let wanted = tenure.wanted().max(may_store.then_some(WriteMode::Write));
+        // Writes that have nowhere to go would only take the file away from its readers again.
+        let is_futile =
+            buffer.batches.front().is_some_and(|first| first.stuck.is_some() && first.is_saving());
+        let mode = wanted.max(buffer.mode()).filter(|_| wanted.is_some() || !is_futile)?;
+        let is_recalled = tenure.is(Activity::Returning) || file.may_part();
+        (!is_recalled && (tenure.token() < Some(mode) || tenure.is_stranded())).then_some(mode)
+    }
+
+    /// Whether the token and the mark should go once the buffer is empty.
+    pub(super) fn is_done_with(&self, file: &File) -> bool {
+        let tenure = &file.tenure;
+        tenure.wanted().is_none()
+            && !tenure.is(Activity::Opening)
+            && !tenure.is_stranded()
+            && !self.files.may_have_stores(file)
+            && (tenure.is_finished() || self.is_stopping() || !self.files.is_open_for_writing(file))
+    }
+}

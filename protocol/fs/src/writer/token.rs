@@ -1,0 +1,149 @@
+//! Getting a writer's token, and keeping this node's mark on the file true.
+
+use std::pin::pin;
+use std::rc::Rc;
+
+use futures::future::{Either, select};
+use larkfs_base::LeaseId;
+use larkfs_meta::{
+    Answer, Attr, Basis, Change, Done, Handover, Marking, Purpose, Query, Refusal, Token, WriteMode,
+};
+
+use super::Writer;
+use crate::files::{Activity, File};
+use crate::session::{Order, inode_in};
+use crate::{Access, Handle, Result};
+
+impl Writer {
+    /// A handle that can read writes through the kernel's pages, which need a token too.
+    pub fn holds_write(&self, handle: Handle, mode: WriteMode) -> bool {
+        self.session.sync_lease().is_some()
+            && self.files.opened(handle).is_ok_and(|opened| {
+                let needs_map = opened.access == Access::ReadWrite && mode == WriteMode::Write;
+                // A truncation that has to ask for its token may wait for this one to be recalled.
+                let is_truncating =
+                    opened.file().buffer.borrow().batches.iter().any(|it| it.truncation().is_some());
+                opened.file().tenure.permits(mode)
+                    && !is_truncating
+                    && (!needs_map || self.session.holds_map(opened.file()))
+            })
+    }
+
+    pub async fn acquire_write(&self, handle: Handle, mode: WriteMode) -> Result<()> {
+        let mut waiting = None;
+        loop {
+            self.session.wait_for_lease().await;
+            let file = self.writable(handle)?;
+            if self.holds_write(handle, mode) {
+                file.tenure.set_finished(false);
+                return Ok(());
+            }
+            waiting.get_or_insert_with(|| file.want(mode));
+            self.start_committer(&file);
+            match mode == WriteMode::Write && file.tenure.permits(mode) && !self.session.holds_map(&file) {
+                true => self.session.acquire_map(&file).await?,
+                false => file.changed.notified().await,
+            }
+        }
+    }
+
+    pub(super) async fn ask_for_token(&self, file: &Rc<File>, mode: WriteMode) {
+        let Some(lease) = self.lease_or_wait().await else { return };
+        let (ino, tenure) = (file.ino, &file.tenure);
+        let _asking = file.begin(Activity::AskingToWrite);
+        if tenure.mark() == Some(lease) && !tenure.is_stranded() && self.ask_again(file, mode).await {
+            return;
+        }
+        // Dirty pages may yet come in, which no other node's append may have overtaken.
+        let strictness = if tenure.is(Activity::DroppingPages) && self.files.may_be_mapped_for_writing(ino) {
+            WriteMode::Write
+        } else {
+            file.buffer.borrow().accepted_mode().unwrap_or(WriteMode::Append)
+        };
+        let basis = tenure.is_stranded().then(|| Basis { version: tenure.basis(), mode: strictness });
+        let order = Order::new(ino.shard(), Change::Mark { ino, marking: Marking::Set(basis) }, Vec::new());
+        let order = Order { only_under: Some(lease), handover: Some(Handover::Take(mode)), ..order };
+        let answer = self.session.submit_unless(order, file.until_parting()).await;
+        match answer.outcome {
+            Ok(Done::Inode(attr)) => {
+                self.note_taken(file, lease, &attr, &answer);
+                if basis.is_some() && answer.tokens.contains(&mode.token(ino)) {
+                    self.session.host().meters().add("client_writes_resumed", 1);
+                    tenure.refloat();
+                }
+            }
+            Ok(_withdrawn) => {}
+            Err(Refusal::Overtaken) if !file.buffer.borrow().batches.iter().any(|it| it.is_owed()) => {
+                file.buffer.borrow_mut().batches.retain(|batch| batch.is_tentative);
+                file.note_change();
+                file.changed
+                    .wait_until(|| !tenure.is_stranded() || file.buffer.borrow().has_accepted())
+                    .await;
+            }
+            Err(refusal) => self.session.fence(file, refusal.into()),
+        }
+    }
+
+    /// While the mark is there, the token costs no entry in the log. False if the mark has gone after all.
+    async fn ask_again(&self, file: &File, mode: WriteMode) -> bool {
+        let ino = file.ino;
+        let asked = pin!(self.session.ask(Query::Inode { ino, from: 0, purpose: Purpose::Write(mode) }));
+        let Either::Left((answer, _)) = select(asked, pin!(file.until_parting())).await else { return true };
+        let is_granted = answer.tokens.contains(&mode.token(ino));
+        let Some(view) = inode_in(answer, ino).ok().filter(|_| is_granted) else { return false };
+        file.tenure.note_seen(&view.attr);
+        file.tenure.note_grant(Some(mode), self.session.host().now());
+        true
+    }
+
+    /// In the step in which a change that was to [take](Handover::Take) a token is answered.
+    pub fn note_taken(&self, file: &File, lease: LeaseId, attr: &Attr, answer: &Answer<Done>) {
+        file.tenure.note_marked(lease);
+        if let Some(mode) = answer.tokens.iter().find_map(Token::write_mode) {
+            file.tenure.note_seen(attr);
+            file.tenure.note_grant(Some(mode), self.session.host().now());
+        }
+        file.buffer.borrow_mut().note_committed_size(attr.size);
+        self.start_committer(file);
+    }
+
+    /// A refusal means that the file has gone, or that no manager can answer.
+    pub(super) async fn send_mark(&self, file: &File, marking: Marking) {
+        let Some(lease) = self.lease_or_wait().await else { return };
+        let (ino, tenure) = (file.ino, &file.tenure);
+        if marking != Marking::Renew {
+            tenure.drop_token();
+        }
+        let order = Order::new(ino.shard(), Change::Mark { ino, marking }, Vec::new());
+        let order = Order { only_under: Some(lease), handover: Some(Handover::Keep), ..order };
+        match (self.session.submit(order).await.outcome, marking) {
+            (Ok(Done::Withdrawn), _) => {}
+            (_, Marking::Lost(basis)) => tenure.note_loss_told(basis.version),
+            (_, Marking::Renew) => tenure.note_marked(lease),
+            _ => tenure.note_unmarked(),
+        }
+        file.changed.notify();
+    }
+
+    /// `None` if it has had to wait, by when the committer may have something else to do.
+    pub(super) async fn lease_or_wait(&self) -> Option<LeaseId> {
+        let lease = self.session.sync_lease().map(|lease| lease.id);
+        self.session.wait_for_lease().await;
+        lease
+    }
+
+    /// Saves a file for a program that vouches for it, and may expect a crash to leave no trace on it from then on.
+    pub async fn finish(&self, file: &File) -> Result<()> {
+        let tenure = &file.tenure;
+        tenure.set_finished(true);
+        file.changed.notify();
+        let saved = self.commit_writes(file.ino).await;
+        let is_true = || match tenure.mark() {
+            Some(lease) if saved.is_ok() => self.session.lease() == Some(lease) && !self.is_done_with(file),
+            _ => true,
+        };
+        file.changed.wait_until(is_true).await;
+        file.await_loss_told().await;
+        saved
+    }
+}
