@@ -4,6 +4,8 @@ from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
 
 BEGAN = time.time()
+# It stays while its node is down, and the next node takes it over.
+IS_NEW_MOUNT = os.environ.get("LARKFS_NEW_MOUNT") == "true"
 EXT4 = ["mkfs.ext4", "-q", "-N1024", "-b4096", "-Elazy_journal_init=1"]
 
 
@@ -105,7 +107,8 @@ class Cluster:
         """The group that a node runs in, if it is not this process's."""
 
     def start(self, index, is_first=False, data="data", env=None, options=()):
-        run("umount", "-l", "-c", self.mounts[index])
+        if not IS_NEW_MOUNT:
+            run("umount", "-l", "-c", self.mounts[index])
         seeds = ",".join(f"{self.net}.{other + 1}:7400" for other in range(min(self.count, 3)) if other != index)
         words = [self.binary, "node", "--data", self.disk(index) / data, "--listen", f"{self.net}.{index + 1}:7400",
                  "--key-file", self.home / "key", "--mount", self.mounts[index], "--name", f"node-{index}",
@@ -120,7 +123,8 @@ class Cluster:
         return [self.processes[index].wait() for index in indexes]
 
     def is_mounted(self, index):
-        return f" {self.mounts[index]} " in Path("/proc/self/mounts").read_text()
+        is_listed = f" {self.mounts[index]} " in Path("/proc/self/mounts").read_text()
+        return is_listed and (not IS_NEW_MOUNT or run("stat", "-f", self.mounts[index], limit=3)[0] == 0)
 
     def status(self, index=0):
         return status(self.binary, self.mounts[index])

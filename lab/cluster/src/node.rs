@@ -138,9 +138,11 @@ impl Node<'_> {
 
     fn processes(&self, scope: Scope) -> Result<Vec<Process>> {
         let mut known = self.recorded();
-        let guards = known.node.map(Process::children).unwrap_or_default();
-        if !guards.is_empty() && guards != known.guards {
-            known.guards = guards;
+        let mut guards = known.node.map(Process::children).unwrap_or_default();
+        guards.retain(|guard| !known.guards.contains(guard));
+        if !guards.is_empty() {
+            known.guards.retain(|guard| guard.is_alive());
+            known.guards.extend(guards);
             self.record(&known)?;
         }
         Ok(known
@@ -169,7 +171,11 @@ impl Node<'_> {
         self.spawn(&seeds.take(MAX_SEEDS).collect::<Vec<_>>())
     }
 
+    /// The new mount stays, with its keeper, for the next node to take over.
     pub(crate) fn clear(&self) -> Result<()> {
+        if crate::is_new_mount() {
+            return self.kill(Scope::NodeOnly);
+        }
         self.kill(Scope::WithGuard)?;
         self.unmount()
     }
@@ -205,11 +211,17 @@ impl Node<'_> {
         let node = Process::find(child.id());
         // A caller that lives long, such as a test, must not collect zombies.
         thread::spawn(move || child.wait());
-        self.record(&Processes { node, guards: Vec::new() })
+        self.record(&Processes { node, ..self.recorded() })
     }
 
     pub fn wait_mounted(&self) -> Result<()> {
         self.wait_for("mount", || Ok(Poll::when(self.is_mounted(), "it is not mounted")))?;
+        if crate::is_new_mount() {
+            // It is mounted while its node is down too. The kernel never answers `statfs` by itself.
+            self.wait_for("answer", || {
+                run_with(Command::new("stat").arg("-f").arg(self.mount()), "", PROBE_LIMIT).map(|_| Poll::Ready)
+            })?;
+        }
         self.processes(Scope::WithGuard).map(drop)
     }
 

@@ -15,6 +15,7 @@ MOUNTS = [Path(mount) for mount in sys.argv[1:]]
 NOBODY = 65534
 # Only turns a hang into a failure.
 WAIT_SECONDS_MAX = 120
+IS_NEW_MOUNT = os.environ.get("LARKFS_NEW_MOUNT") == "true"
 
 _scenarios = []
 _forks = multiprocessing.get_context("fork")
@@ -38,10 +39,16 @@ def real_time_scenario(function):
     print(f"SKIPPED {function.__name__}: needs real-time priority", file=sys.stderr)
 
 
+def is_chosen(name):
+    """On the new mount, a scenario that the file `not-on-new-mount` lists runs only if SCENARIO is its whole name."""
+    wanted, left_out = os.environ.get("SCENARIO", ""), Path(__file__).with_name("not-on-new-mount").read_text().split()
+    return wanted == name or wanted in name and not (IS_NEW_MOUNT and name in left_out)
+
+
 def main():
     failed = False
     for function in _scenarios:
-        if os.environ.get("SCENARIO", "") not in function.__name__:
+        if not is_chosen(function.__name__):
             continue
         # Short, because the path of a socket is.
         began, name = time.monotonic(), f"{os.getpid()}.{_scenarios.index(function)}"

@@ -40,13 +40,18 @@ pub fn run_within(file: &str, silence_max: Duration) {
     on_cluster(file, &roomy(NODES), |cluster| drive(cluster, file, silence_max));
 }
 
-/// As [`run`], on nodes that can be cut off, and whose disks are soon filled. It needs network namespaces, and so root.
-pub fn run_with_links(file: &str) {
+/// As [`run`], on nodes that can be cut off, with disks of `capacity`. It needs network namespaces, and so root.
+pub fn run_with_links(file: &str, capacity: &str) {
     if !Command::new("unshare").args(["--net", "true"]).output().is_ok_and(|it| it.status.success()) {
         return larkfs_cluster::skip("network namespaces, and so root");
     }
-    let options = Options { link: Some(Link::Uncapped), capacity: Some("64MiB".into()), ..roomy(NODES) };
+    let options = Options { link: Some(Link::Uncapped), capacity: Some(capacity.into()), ..roomy(NODES) };
     on_cluster(file, &options, |cluster| drive(cluster, file, SILENCE_MAX));
+}
+
+/// As [`run`], on the least cluster that can save, which is all that an emulated machine can carry.
+pub fn run_on_three_nodes(file: &str) {
+    on_cluster(file, &roomy(3), |cluster| drive(cluster, file, SILENCE_MAX));
 }
 
 /// As [`run`] for each file in turn, on nodes that cannot open an inode by its number, as in a container.
@@ -179,6 +184,7 @@ fn serve(cluster: &Cluster, line: &str) -> Result<Option<u32>> {
         "resume" => node.resume()?,
         "cut" => node.cut(&Cut::default())?,
         "heal" => node.heal()?,
+        "start" => node.start()?,
         "restart" => node.restart()?,
         "await-health" => cluster.wait_ready()?,
         "none" => {}

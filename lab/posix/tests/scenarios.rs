@@ -61,7 +61,7 @@ fn databases_keep_their_commits_through_pauses_and_kills() {
 
 #[test]
 fn whole_programs_are_told_the_truth_under_faults() {
-    run_with_links("jobs");
+    run_with_links("jobs", "64MiB");
 }
 
 #[test]

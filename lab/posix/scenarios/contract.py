@@ -1,0 +1,181 @@
+"""The five rules in which the new mount differs from the old. Each scenario also holds what its rule leaves true."""
+
+import fcntl
+import mmap
+import os
+
+from actors import Actor
+from scenario import NOBODY, Event, down, equal, fails, finish, main, opened, root_scenario, save, scenario, sh, start
+from versions import shared_numbers
+
+REQUEST_BYTES = 1020 << 10
+ARTIST, COLLEAGUE = 1001, 1002
+ABSENCES = ("pause", "cut")
+
+
+def reads_amid_saves(here, there, flags):
+    """Yields the versions in each read. All of them were current at some time during it."""
+    here.write_bytes(bytes(REQUEST_BYTES))
+    numbers, is_ready = shared_numbers(2), Event()
+
+    def write():
+        is_ready.wait()
+        with open(os.open(here, os.O_WRONLY), "wb", 0) as file, mmap.mmap(-1, REQUEST_BYTES) as buffer:
+            for version in range(1, 120):
+                buffer[:], numbers[1] = bytes([version]) * REQUEST_BYTES, version
+                os.pwrite(file.fileno(), buffer, 0), os.fsync(file)
+                numbers[0] = version
+
+    writer = start(write)
+    with open(os.open(there, flags), "rb", 0) as file:
+        is_ready.set()
+        while writer.is_alive():
+            first, seen, last = numbers[0], os.pread(file.fileno(), REQUEST_BYTES, 0), numbers[1]
+            counts = {version: seen.count(version) for version in range(first, last + 1)}
+            equal(sum(counts.values()), REQUEST_BYTES)
+            yield [version for version, count in counts.items() if count]
+    finish(writer)
+
+
+@scenario
+def a_buffered_read_shows_only_versions_that_were_current_during_it(a, b, *_):
+    reads = list(reads_amid_saves(a / "f", b / "f", os.O_RDONLY))
+    assert reads and all(max(earlier) <= min(later) for earlier, later in zip(reads, reads[1:], strict=False))
+
+
+@scenario
+def a_direct_read_of_up_to_1020_kib_sees_one_version(a, b, *_):
+    for name, reader in ("far", b), ("near", a):
+        reads = list(reads_amid_saves(a / name, reader / name, os.O_DIRECT))
+        equal({len(versions) for versions in reads}, {1})
+        equal(reads, sorted(reads))
+
+
+def leave_unsaved(writer):
+    """Leaves a write in each of three files. The first write after a save may wait for the manager, so there are two."""
+    writer.does("w, rw = os.open('w', O_WRONLY), os.open('rw', O_RDWR)")
+    writer.does("m = Mapping(os.open('m', O_RDWR), 9, writable=True)")
+    writer.does("os.pwrite(w, b'o', 0), os.pwrite(rw, b'o', 0)")
+    writer.does("os.pwrite(w, b'late', 0), os.pwrite(rw, b'late', 0), m.store(0, b'late')")
+
+
+@scenario
+def unsaved_writes_of_an_absent_machine_fail_if_another_has_rewritten_the_file(a, b, c, *_):
+    for by in ABSENCES:
+        sh("for name in w rw m; do rm -f $name; printf 'old scene' > $name; done", a)
+        with Actor(b) as writer:
+            leave_unsaved(writer)
+            with down(1, by=by):
+                for name in "w", "rw", "m":
+                    save(a / name, b"new scene")
+            writer.gets("EIO", "os.fsync(w)", "os.fsync(rw)", "m.sync()")
+        equal({(dir / name).read_bytes() for dir in (a, b, c) for name in ("w", "rw", "m")}, {b"new scene"})
+        save(b / "w", b"yet")
+        equal((c / "w").read_bytes(), b"yet scene")
+
+
+@scenario
+def unsaved_writes_of_an_absent_machine_are_saved_if_others_have_only_looked(a, b, c, *_):
+    for by in ABSENCES:
+        sh("for name in w rw m; do rm -f $name; printf 'old scene' > $name; done", a)
+        with Actor(b) as writer:
+            leave_unsaved(writer)
+            with down(1, by=by):
+                sh("ls -l; cat w rw m; sleep 3", a)
+            writer.does("os.fsync(w)", "os.fsync(rw)", "m.sync()")
+            equal({(dir / name).read_bytes() for dir in (a, b, c) for name in ("w", "rw", "m")}, {b"latescene"})
+
+
+@scenario
+def unsaved_appends_of_an_absent_machine_are_saved_beside_those_of_others(a, b, c, *_):
+    for by in ABSENCES:
+        (a / by).touch()
+        with Actor(b, f"log = os.open('{by}', O_WRONLY | O_APPEND)") as writer:
+            writer.does("os.write(log, b'1'), os.write(log, b'2')")
+            with down(1, by=by):
+                sh(f"sleep 3; printf 3 >> {by}", a)
+            writer.does("os.close(log)")
+        assert (c / by).read_text() in ("123", "132", "312")
+
+
+@root_scenario
+def an_unlock_saves_what_other_programs_of_its_user_have_written(a, b, *_):
+    a.chmod(0o777)
+    with Actor(b, user=ARTIST) as holder, Actor(b, user=ARTIST) as stranger:
+        holder.does("lock = os.open('lock', O_RDWR | O_CREAT)", "fcntl.flock(lock, fcntl.LOCK_EX)")
+        stranger.does("Path('stored').write_text('old')", "m = Mapping(os.open('stored', O_RDWR), 3, writable=True)")
+        stranger.does("f = os.open('written', O_WRONLY | O_CREAT)", "os.write(f, b'new'), m.store(0, b'new')")
+        holder.does("fcntl.flock(lock, fcntl.LOCK_UN)")
+        with down(1):
+            equal([(a / name).read_text() for name in ("written", "stored")], ["new", "new"])
+
+
+@root_scenario
+def a_lost_lock_stops_the_changes_of_its_user_and_of_nobody_else(a, b, *_):
+    a.chmod(0o777)
+    changes = ["Path('data').write_text('late')", "os.unlink('data')", "os.rename('data', 'moved')", "os.mkdir('new')"]
+    changes += ["os.truncate('data', 0)", "os.pwrite(data, b'late', 0), os.fsync(data)"]
+    for by in ABSENCES:
+        with Actor(b, user=ARTIST) as holder, Actor(b, user=ARTIST) as sibling, Actor(b, user=COLLEAGUE) as colleague:
+            holder.does("lock = os.open('lock', O_RDWR | O_CREAT)", "fcntl.flock(lock, fcntl.LOCK_EX)")
+            holder.does("Path('data').write_text('old')")
+            for program in holder, sibling:
+                program.does("data = os.open('data', O_RDWR)", "os.read(data, 3)")
+            with down(1, by=by), opened(a / "lock") as rival:
+                fcntl.flock(rival, fcntl.LOCK_EX)
+                save(a / "data", b"new")
+            for program in holder, sibling:
+                program.gets(b"new", "os.pread(data, 9, 0)", "Path('data').read_bytes()")
+            for program in holder, sibling:
+                program.gets("EIO", *changes)
+            colleague.does("Path('other').write_text('fine')", "os.unlink('other')")
+            equal((sorted(os.listdir(a)), (a / "data").read_text()), (["data", "lock"], "new"))
+            holder.begins("os.close(lock)"), holder.answer()
+            holder.does("fcntl.flock(os.open('lock', O_RDWR), fcntl.LOCK_EX)")
+            sibling.does("Path('data').write_text('again')")
+            equal((a / "data").read_text(), "again")
+
+
+@root_scenario
+def an_absent_machine_gives_no_old_answer_but_those_that_linux_gives_unasked(a, b, *_):
+    sh(f"mkdir -p old/shot new; printf 123 > old/shot/f; printf 123 > given; chown {NOBODY} given", a)
+    new_home = (a / "new").stat().st_ino
+    looks = {"os.stat('..').st_ino": new_home, "os.fstat(f).st_size": 6, "os.lseek(f, 0, os.SEEK_END)": 6}
+    looks |= {"os.pread(f, 9, 0)": b"456789", "m.load(0, 6)": b"456789", "sorted(os.listdir())": ["f", "g"]}
+    looks |= {"os.path.exists('g')": True, "os.read(out, os.sendfile(into, f, 0, 9))": b"456789"}
+    setting = ["f = os.open('f', O_RDONLY)", "m = Mapping(f, 9)", "out, into = os.pipe()", *looks, *looks, *looks]
+    lookers = {look: Actor(b / "old/shot", *setting) for look in looks}
+    with Actor(b, "f = os.open('given', O_RDONLY)", "os.fchmod(f, 0o644)", user=NOBODY) as former_owner:
+        with down(1, by="pause"):
+            sh("mv old/shot new; printf 456789 1<> new/shot/f; touch new/shot/g; chown 0 given", a)
+            former_owner.begins("os.fchmod(f, 0o666)")
+            for look, looker in lookers.items():
+                looker.begins(look)
+            former_owner.has_answered(1)
+        equal(former_owner.answer(), "EPERM")
+    equal({look: looker.answer() for look, looker in lookers.items()}, looks)
+    for looker in lookers.values():
+        with looker:
+            looker.gets(str(b / "new/shot"), "os.getcwd()")
+
+
+@scenario
+def a_dead_writers_file_can_be_moved_but_replaces_nothing(a, b, c, *_):
+    sh("mkdir -p shot/render; printf saved > shot/render/good", a)
+    with Actor(b, "frame = os.open('shot/render/frame', O_WRONLY | O_CREAT)") as render:
+        render.does("os.write(frame, bytes(9000)), os.write(frame, bytes(9000))")
+        with down(1):
+            os.rename(a / "shot", a / "final")
+    render = c / "final/render"
+    os.rename(render / "frame", render / "half")
+    for dir in a, b, c:
+        with fails("EIO"):
+            os.rename(dir / "final/render/half", dir / "final/render/good")
+    equal((render / "good").read_text(), "saved")
+    os.rename(c / "final", c / "published")
+    (b / "published/render/half").write_text("rendered again")
+    os.rename(a / "published/render/half", a / "published/render/good")
+    equal((c / "published/render/good").read_text(), "rendered again")
+
+
+main()

@@ -1,0 +1,119 @@
+"""Programs outlive their node, and a mount point whose node is down never passes for an empty directory."""
+
+import fcntl
+import os
+import time
+
+from actors import Actor
+from scenario import down, equal, fails, fault, main, opened, save, scenario, sh
+
+
+@scenario
+def descriptors_mappings_directories_and_locks_outlive_a_crash_of_their_node(a, b, *_):
+    for seconds in 0.5, 4:
+        (a / "texture").write_bytes(b"old" * 100_000), (a / "log").write_text("")
+        with Actor(b, "texture, log = os.open('texture', O_RDONLY), os.open('log', O_WRONLY | O_APPEND)") as job:
+            job.does("m = Mapping(texture, 300_000)", "m.load(0, 3)", "listing = os.scandir()")
+            job.does("fcntl.flock(os.open('lock', O_RDWR | O_CREAT), fcntl.LOCK_EX)")
+            job.does("os.write(log, b'saved '), os.fsync(log)")
+            with down(1, by="kill"):
+                job.begins("os.pread(texture, 3, 299_997)")
+                time.sleep(seconds)
+            equal(job.answer(), b"old")
+            save(a / "texture", b"new")
+            job.gets(b"new", "m.load(0, 3)", "os.pread(texture, 3, 0)", "Path('texture').read_bytes()[:3]")
+            job.gets(str(b), "os.getcwd()")
+            job.gets(True, "'texture' in [it.name for it in listing]")
+            job.does("os.write(log, b'more'), os.fsync(log)", f"Path('{b}/rescue').write_text('scene')")
+            equal([(a / name).read_text() for name in ("log", "rescue")], ["saved more", "scene"])
+            with opened(a / "lock") as rival, fails("EAGAIN"):
+                fcntl.flock(rival, fcntl.LOCK_EX | fcntl.LOCK_NB)
+
+
+@scenario
+def what_changes_while_a_node_is_dead_is_seen_through_its_old_descriptors(a, b, *_):
+    sh("printf old > f; printf old > replaced", a)
+    with Actor(b, "f, kept = os.open('f', O_RDONLY), os.open('replaced', O_RDONLY)") as job:
+        job.does("m = Mapping(f, 9)", "m.load(0, 3), os.read(f, 3), os.listdir()")
+        with down(1, by="kill"):
+            sh("printf newer 1<> f; printf newer > draft; mv draft replaced", a)
+            job.begins("m.load(0, 5)")
+        equal(job.answer(), b"newer")
+        job.gets(b"newer", "os.pread(f, 9, 0)", "Path('replaced').read_bytes()")
+        job.gets(b"old", "os.pread(kept, 9, 0)")
+
+
+@scenario
+def a_crash_fails_only_the_file_whose_writes_it_has_lost(a, b, *_):
+    (a / "scene").write_text("saved")
+    with Actor(b, "draft, log = (os.open(name, O_WRONLY | O_CREAT) for name in ('draft', 'log'))") as job:
+        job.does("os.write(log, b'saved '), os.fsync(log)", "os.write(draft, b'first '), os.write(draft, b'half')")
+        with down(1, by="kill"):
+            is_lost = (a / "draft").read_text() != "first half"
+        if is_lost:
+            job.gets("EIO", "os.fsync(draft)", "os.close(draft)", "os.rename('draft', 'scene')")
+        job.does("os.write(log, b'more'), os.close(log)")
+    equal([(a / name).read_text() for name in ("scene", "log")], ["saved", "saved more"])
+
+
+@scenario
+def a_lock_that_is_taken_while_its_holders_node_is_dead_is_lost(a, b, *_):
+    (a / "data").write_text("old")
+    with Actor(b, "fcntl.flock(os.open('lock', O_RDWR | O_CREAT), fcntl.LOCK_EX)") as holder:
+        with down(1, by="kill"), opened(a / "lock") as rival:
+            fcntl.flock(rival, fcntl.LOCK_EX)
+            save(a / "data", b"new")
+        holder.gets("EIO", "Path('data').write_text('late')", "os.unlink('data')")
+    equal((a / "data").read_text(), "new")
+
+
+@scenario
+def changes_that_a_crash_interrupts_happen_once_or_report_that_they_are_in_doubt(a, b, *_):
+    loop = """
+for number in range(10**9):
+    if is_over.exists():
+        break
+    for kind, call in enumerate(calls):
+        try:
+            call(f'{number}'), done.append((kind, number))
+        except OSError as error:
+            errors.add(error.errno)
+            break
+"""
+    append = "lambda name: (os.write(log := os.open('log', O_WRONLY | O_APPEND), f'{name} '.encode()), os.close(log))"
+    calls = f"calls = [os.mkdir, lambda name: os.rename(name, name + '.moved'), {append}]"
+    (a / "log").touch()
+    with Actor(b, calls, "done, errors, is_over = [], set(), Path('over')") as job:
+        job.begins(loop, is_question=False)
+        for _ in range(5):
+            time.sleep(0.3), fault("kill", 1), fault("restart", 1)
+        (a / "over").touch()
+        equal(job.answer(), None)
+        job.gets(set(), "errors - {5}")
+        job.begins("done")
+        done, names, records = job.answer(), os.listdir(a), (a / "log").read_text().split()
+    fault("await-health", 0)
+    equal(len(records), len(set(records)))
+    equal([it for kind, it in done if kind == 1 and f"{it}.moved" not in names or kind == 2 and f"{it}" not in records], [])
+
+
+@scenario
+def the_mount_point_of_a_node_that_is_down_is_neither_empty_nor_writable(a, b, *_):
+    def check(when):
+        for look in f"os.listdir('{b.parent}')", f"os.stat('{b}')", f"os.mkdir('{b.parent}/{b.name}-{when}')":
+            programs.append(program := Actor("/"))
+            program.begins(look)
+            if program.has_answered(1):
+                assert (answer := program.answer()) in ("ENOTCONN", "EIO", "EHOSTDOWN"), f"{when}, {look}: {answer}"
+
+    programs = []
+    with down(1, by="stop"):
+        check("stopped")
+    with down(1, by="cut"):
+        fault("kill-with-guard", 1), time.sleep(3), check("killed")
+        fault("start", 1), time.sleep(3), check("starting")
+    for program in programs:
+        program.__exit__()
+
+
+main()
