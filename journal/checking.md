@@ -1166,3 +1166,6 @@ Verdict: sound. Each needs the option or its code. The drills and the differenti
 ## Changes to tests since ea180212
 - L51: `writes/async_appends_in_a_pause.py` was `fixed`, and failed in 48 runs of 48 ([why](bugs/L51-ring-calls-at-the-position.md)). It is now listed as an open bug of the old mount, and must pass whole on the new one.
   Its mark is `race` because the bug depends on the kernel. The new shape `unadvanced` stays `fixed`. It allows one more value, 4, for one of the case's twenty observations.
+- The checker on the new mount (1d6e93cd), checked by somebody who did not write it. It is as strict as the contract allows.
+  `rules/overtaken.rs` excuses `EIO` only on a node that was away, with an unsaved write to a file that another node wrote meanwhile, and never for appends. Its test tries each of those conditions alone.
+  `Call::Confirm` is now a save, since a lost lock's holder may read. A move that replaces nothing, and a `link`, have lost their excuse, which is stricter.

@@ -3,6 +3,7 @@
 use nix::unistd::{Uid, geteuid, setfsuid};
 use rustix::fs::{self, AtFlags, Mode, OFlags, XattrFlags};
 use rustix::io::Errno;
+use rustix::thread::{CapabilitySet, CapabilitySets, capabilities, set_capabilities};
 use serde::{Deserialize, Serialize};
 
 use crate::{Fault, PosixMount};
@@ -86,12 +87,14 @@ impl PosixMount {
     pub(crate) fn knock(&self, door: Door, by_opening: bool) -> Result<bool, Fault> {
         self.within(|dir| {
             // This changes only the calling thread.
-            let before = setfsuid(Uid::from_raw(STRANGER));
+            let (powers, before) = (capabilities(None)?, setfsuid(Uid::from_raw(STRANGER)));
+            set_capabilities(None, CapabilitySets { effective: CapabilitySet::SETUID, ..powers })?;
             let outcome = match by_opening {
                 true => fs::openat(dir, door.path(), OFlags::CLOEXEC, Mode::empty()).map(drop),
                 false => fs::accessat(dir, door.path(), fs::Access::READ_OK, AtFlags::EACCESS),
             };
             setfsuid(before);
+            set_capabilities(None, powers)?;
             match outcome {
                 Err(Errno::ACCESS) => Ok(false),
                 outcome => outcome.map(|()| true),

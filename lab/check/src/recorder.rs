@@ -7,9 +7,22 @@ use std::sync::Mutex;
 use std::thread;
 
 use futures::executor::block_on;
+use nix::unistd::{Uid, setfsuid};
+use rustix::thread::{capabilities, set_capabilities};
 
 use crate::workload::Sight;
 use crate::{Fault, Line, Part, Plan, PosixMount, Worker};
+
+impl Part {
+    /// A lost lock stops the changes of its user and of root. So the calling thread, and those that it starts, become a
+    /// user of this part's own, who keeps root's capabilities. Without root this does nothing.
+    pub fn become_its_user(self) -> io::Result<()> {
+        const FIRST_USER: u32 = 60_001;
+        let powers = capabilities(None)?;
+        setfsuid(Uid::from_raw(FIRST_USER + self as u32));
+        Ok(set_capabilities(None, powers)?)
+    }
+}
 
 /// Each line goes to the kernel at once, so it outlives the recorder.
 pub struct Recording(Mutex<File>);

@@ -34,7 +34,7 @@ const PROBE: &str = r#"echo ok | dd of="$0" conv=fsync status=none && grep -q ok
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum Scope {
     NodeOnly,
-    /// Also the child that guards its mount, as when the whole machine stops.
+    /// Also the processes that guard or keep its mount, as when the whole machine stops.
     WithGuard,
 }
 
@@ -136,9 +136,17 @@ impl Node<'_> {
         fs::rename(&draft, self.dir().join("processes.json")).at(&draft)
     }
 
+    /// The file that names it can be old, and its number somebody else's by now.
+    fn keeper_of(&self, node: Process) -> Option<Process> {
+        let note = fs::read_to_string(self.data_dir().join("keeper")).ok()?;
+        let keeper = Process::find(note.split_whitespace().next()?.parse().ok()?)?;
+        (keeper.program()? == node.program()?).then_some(keeper)
+    }
+
     fn processes(&self, scope: Scope) -> Result<Vec<Process>> {
         let mut known = self.recorded();
         let mut guards = known.node.map(Process::children).unwrap_or_default();
+        guards.extend(known.node.and_then(|node| self.keeper_of(node)));
         guards.retain(|guard| !known.guards.contains(guard));
         if !guards.is_empty() {
             known.guards.retain(|guard| guard.is_alive());
@@ -219,7 +227,8 @@ impl Node<'_> {
         if crate::is_new_mount() {
             // It is mounted while its node is down too. The kernel never answers `statfs` by itself.
             self.wait_for("answer", || {
-                run_with(Command::new("stat").arg("-f").arg(self.mount()), "", PROBE_LIMIT).map(|_| Poll::Ready)
+                run_with(Command::new("stat").arg("-f").arg(self.mount()), "", PROBE_LIMIT)
+                    .map(|_| Poll::Ready)
             })?;
         }
         self.processes(Scope::WithGuard).map(drop)

@@ -1,6 +1,7 @@
 //! A process named by its number and its start time, so that a reused number is never signalled.
 
 use std::fs;
+use std::path::PathBuf;
 use std::thread::sleep;
 use std::time::{Duration, Instant};
 
@@ -26,6 +27,10 @@ impl Process {
         // A zombie's other threads may still hold its ports and locks.
         let dead = matches!(state, "Z" | "X") && matches!(threads, "0" | "1");
         (!dead).then_some(Process { pid, started_ticks: started.parse().ok()? })
+    }
+
+    pub fn program(self) -> Option<PathBuf> {
+        fs::read_link(format!("/proc/{}/exe", self.pid)).ok()
     }
 
     pub fn is_alive(self) -> bool {

@@ -39,7 +39,9 @@ fn no_look_is_wrong_under_stress() {
 fn hand_over_on(kernel: &str) {
     let root = Path::new(env!("CARGO_MANIFEST_DIR")).join("../..");
     if !root.join(format!("target/tools/linux-{kernel}")).exists() {
-        return larkfs_cluster::skip("that kernel, which `scripts/setup tests` fetches on Debian 12 for x86-64");
+        return larkfs_cluster::skip(
+            "that kernel, which `scripts/setup tests` fetches on Debian 12 for x86-64",
+        );
     }
     let mut guest = Command::new(root.join("scripts/on-kernel"));
     guest.arg(kernel).arg(env::current_exe().unwrap()).args(["--nocapture", "what_one_machine_has_finished"]);

@@ -157,9 +157,11 @@ impl Step {
                     Some(seconds) => began.elapsed().as_secs() >= seconds,
                     None => is_dismissed.load(Ordering::Relaxed),
                 };
+                let part = locks.map_or(Part::All, |only| if only { Part::Locks } else { Part::AllButLocks });
+                if plan.new_mount {
+                    part.become_its_user()?;
+                }
                 thread::scope(|scope| {
-                    let part =
-                        locks.map_or(Part::All, |only| if only { Part::Locks } else { Part::AllButLocks });
                     if part != Part::Locks {
                         scope.spawn(|| recording.watch(&dir, plan, recorder.node, is_over));
                     }
