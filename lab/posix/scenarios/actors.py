@@ -23,7 +23,7 @@ class Actor:
         self.does("pass", *lines)
 
     def _serve(self, pipe, dir, user):
-        exec(PRELUDE, names := {})
+        exec(PRELUDE, names := {})  # noqa: S102
         os.chdir(dir), os.umask(0)
         if user:
             os.setgid(user), os.setuid(user)

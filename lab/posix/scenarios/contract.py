@@ -1,6 +1,7 @@
 """The five rules in which the new mount differs from the old. Each scenario also holds what its rule leaves true."""
 
 import fcntl
+import itertools
 import mmap
 import os
 
@@ -40,7 +41,7 @@ def reads_amid_saves(here, there, flags):
 @scenario
 def a_buffered_read_shows_only_versions_that_were_current_during_it(a, b, *_):
     reads = list(reads_amid_saves(a / "f", b / "f", os.O_RDONLY))
-    assert reads and all(max(earlier) <= min(later) for earlier, later in zip(reads, reads[1:], strict=False))
+    assert reads and all(max(earlier) <= min(later) for earlier, later in itertools.pairwise(reads))
 
 
 @scenario
@@ -52,7 +53,7 @@ def a_direct_read_of_up_to_1020_kib_sees_one_version(a, b, *_):
 
 
 def leave_unsaved(writer):
-    """Leaves a write in each of three files. The first write after a save may wait for the manager, so there are two."""
+    """Leaves a write in each of three files. The first after a save may wait for the manager, so there are two."""
     writer.does("w, rw = os.open('w', O_WRONLY), os.open('rw', O_RDWR)")
     writer.does("m = Mapping(os.open('m', O_RDWR), 9, writable=True)")
     writer.does("os.pwrite(w, b'o', 0), os.pwrite(rw, b'o', 0)")

@@ -18,7 +18,7 @@ def a_job_that_fills_a_mapping_has_saved_it_when_it_exits_renames_or_unlocks(a, 
     def job(output, size, ending):
         draft = output.with_suffix(".new") if ending.startswith("rename") else output
         if ending == "unlock":
-            fcntl.flock(lock := open(a / "lock", "w"), fcntl.LOCK_EX)
+            fcntl.flock(lock := os.open(a / "lock", os.O_WRONLY | os.O_CREAT), fcntl.LOCK_EX)
         with opened(draft, "w+b") as file:
             file.truncate(size)
             mapping = Mapping(file.fileno(), size, writable=True)

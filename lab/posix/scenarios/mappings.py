@@ -1,4 +1,4 @@
-"""A shared mapping that keeps no descriptor, unlike Python's own. The kernel does its copying, so it gives no SIGBUS."""
+"""A shared mapping that keeps no descriptor, unlike Python's. The kernel does its copying, so it gives no SIGBUS."""
 
 import ctypes
 import errno

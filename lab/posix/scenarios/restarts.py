@@ -94,7 +94,8 @@ for number in range(10**9):
         done, names, records = job.answer(), os.listdir(a), (a / "log").read_text().split()
     fault("await-health", 0)
     equal(len(records), len(set(records)))
-    equal([it for kind, it in done if kind == 1 and f"{it}.moved" not in names or kind == 2 and f"{it}" not in records], [])
+    equal([it for kind, it in done if kind == 1 and f"{it}.moved" not in names], [])
+    equal([it for kind, it in done if kind == 2 and f"{it}" not in records], [])
 
 
 @scenario

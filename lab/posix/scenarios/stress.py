@@ -16,12 +16,13 @@ from mappings import Mapping
 from scenario import WAIT_SECONDS_MAX, equal, fault, main, scenario, start
 from versions import NOISE, SIZE_MAX, File, Name, Wrong, first_wrong_byte, shared_numbers
 
-SECONDS = float(os.environ.get("STRESS_SECONDS", 10))
-SEED = int(os.environ.get("STRESS_SEED", random.randrange(1 << 32)))
+SECONDS = float(os.environ.get("STRESS_SECONDS", "10"))
+SEED = int(os.environ.get("STRESS_SEED") or random.randrange(1 << 32))
 ROUND_SECONDS_MAX = 60
 # Longer than a lease.
 ABSENCE_SECONDS = 3.5
 NODES = range(3)
+FEW_READERS = 9
 REPORTS_MAX = 20
 FAULTS = ["pause", "kill", "cut", "stutter", "quick-kill"]
 WAYS = ["read", "direct", "reopen", "sendfile", "copy", "mapping", "random-mapping", "size", "walk"]
@@ -65,7 +66,7 @@ def look_by(way, path):
 
 class Round:
     def __init__(self, dirs, seed):
-        self.dirs, self.seed, self.reports = dirs, seed, tempfile.TemporaryFile("a+b", 0)
+        self.dirs, self.seed, self.reports = dirs, seed, tempfile.TemporaryFile("a+b", 0)  # noqa: SIM115
         files = [File("overwritten", seed, "overwrite"), File("growing", seed, "append")]
         files.append(File("resized", seed, "overwrite", "append", "append", "cut"))
         self.subjects = chosen(files + [kind() for kind in Name.__subclasses__()], lambda it: it.name)
@@ -162,6 +163,9 @@ class Round:
             subject.create(self.dirs[0])
         readers = [(node, way, False) for node in NODES for way in chosen(WAYS)]
         readers += [(1, way, True) for way in chosen(WAYS)]
+        if self.seed % 2:
+            # One way of looking can mend the caches for another, and few readers leave time for more changes.
+            readers = random.Random(self.seed).sample(readers, min(len(readers), FEW_READERS))
         programs = {f"reader {it}": start(self.read, number, *it) for number, it in enumerate(readers)}
         programs |= {f"writer of {it.name}": start(self.write, it) for it in self.subjects}
         programs["core taker"] = start(self.take_a_core)
