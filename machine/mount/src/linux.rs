@@ -15,6 +15,7 @@ use larkfs_runtime::Baton;
 use larkfs_vfs::{
     Abilities, Caller, ErrandId, Finished, Kernel, KernelCopy, Name, Origin, Protections, SystemCall, Vnode,
 };
+use rustix::fs::OFlags;
 use rustix::thread::{CapabilitySet, capabilities};
 
 pub use self::errands::Errands;
@@ -53,6 +54,17 @@ impl Linux {
 
     pub fn errands(&self) -> &Errands {
         &self.errands
+    }
+
+    /// Before Linux 5.16 a `close` waits for the inode's lock, so that is left to an errand of its own.
+    fn with_file(&self, vnode: Vnode, call: impl FnOnce(&OwnedFd) + Send + 'static) -> Finished {
+        let errands = self.errands.clone();
+        self.errands.run(ErrandId::OTHER, move |_| {
+            if let Ok(file) = caches::open(vnode, OFlags::RDONLY | OFlags::NONBLOCK) {
+                call(&file);
+                drop(errands.run(ErrandId::OTHER, |_| drop(file)));
+            }
+        })
     }
 }
 
@@ -96,6 +108,19 @@ impl Kernel for Linux {
     fn walk(&self, errand: ErrandId, dir: Vnode, path: &[Name]) -> Finished<bool> {
         let path = Vec::from_iter(path.iter().map(Name::as_bytes)).join(&b'/');
         self.errands.run(errand, move |_| caches::walk(dir, &path).is_ok())
+    }
+
+    fn fsync(&self, vnode: Vnode) -> Finished {
+        self.with_file(vnode, |file| _ = rustix::fs::fsync(file))
+    }
+
+    fn write_pages(&self, vnode: Vnode, waits: bool) -> Finished {
+        self.with_file(vnode, move |file| caches::write_pages(file.as_fd(), waits))
+    }
+
+    fn catch_up(&self) -> Finished {
+        self.errands
+            .run(ErrandId::OTHER, |_| _ = caches::open(Vnode::ROOT, OFlags::PATH).map(rustix::fs::fstatfs))
     }
 
     fn hurry(&self, threads: Vec<u32>) -> Finished {

@@ -91,6 +91,11 @@ impl Client {
         self.parts.writer.flush_all().await
     }
 
+    /// Saves all that has been written or stored on this node.
+    pub async fn sync(&self) -> Result<()> {
+        self.parts.writer.sync().await
+    }
+
     /// When any writes were last saved.
     pub fn last_saved(&self) -> Instant {
         self.parts.writer.last_saved()
@@ -268,6 +273,10 @@ impl Client {
     /// [`read`](Client::read) disturbs no writer.
     pub fn is_busy(&self, handle: Handle) -> bool {
         self.parts.files.opened(handle).is_ok_and(|opened| opened.is_busy.get())
+    }
+
+    pub fn is_open_for_writing(&self, ino: Ino) -> bool {
+        self.parts.files.file(ino).is_some_and(|file| self.parts.files.is_open_for_writing(&file))
     }
 
     /// Whether a [`write`](Client::write) would have its token at this instant.
@@ -452,6 +461,13 @@ impl Client {
         new: Bytes,
     ) -> Result<()> {
         self.parts.writer.write_stores(ino, offset, old.into(), new).await
+    }
+
+    /// Fences the file, for stores that cannot be handed over.
+    pub fn lose_stores(&self, ino: Ino) {
+        if let Some(file) = self.parts.files.file(ino) {
+            self.parts.writer.lose_stores(&file, Error::WritesLost);
+        }
     }
 
     /// Attributes for use while a fill is unanswered. [`getattr`](Client::getattr) could wait for that fill.

@@ -247,6 +247,10 @@ impl Writer {
 
     pub async fn flush_all(&self) -> Result<()> {
         self.dirty.is_stopping.set(true);
+        self.sync().await
+    }
+
+    pub async fn sync(&self) -> Result<()> {
         self.collect_all_stores().await;
         join_all(self.files.all().iter().map(|file| self.finish(file))).await.into_iter().collect()
     }

@@ -103,6 +103,11 @@ impl Vfs {
         });
         if are_stale {
             self.host.spawn(pages.sweep(WHOLE_FILE));
+        } else if was_closed && self.vnodes.with(vnode, |known| known.contents != Contents::Nothing) {
+            pages.note_present(&WHOLE_FILE);
+        }
+        if flags.access == AccessMode::ReadWrite {
+            pages.writing.stores.add_mapper(fh, false);
         }
         fh
     }
@@ -148,10 +153,13 @@ impl Vfs {
         len: usize,
         into: ReadInto,
     ) -> Result<Rope> {
-        let handle = self.handles.resolve(fh).await?;
         match into {
-            ReadInto::Buffer => Ok(self.client.read(handle, offset, len).await?),
-            ReadInto::Pages => self.fill(origin.thread, vnode, handle, offset, len).await,
+            ReadInto::Buffer => {
+                Ok(self.client.read(self.handle_after_stores(vnode, fh).await?, offset, len).await?)
+            }
+            ReadInto::Pages => {
+                self.fill(origin.thread, vnode, self.handles.resolve(fh).await?, offset, len).await
+            }
         }
     }
 
@@ -161,8 +169,16 @@ impl Vfs {
 
     /// Also lets go of the `flock` that was taken through the handle.
     pub fn release(&self, fh: Fh) {
-        if let Some(closed) = self.handles.remove(fh) {
-            self.pages.remove_handle(closed.vnode);
+        let Some(pages) = self.handles.vnode(fh).and_then(|vnode| self.pages.of(vnode)) else { return };
+        if pages.writing.stores.are_waiting() {
+            let vfs = self.shared();
+            return self.host.spawn(async move {
+                pages.writing.stores.taken().await;
+                vfs.release(fh)
+            });
         }
+        pages.writing.stores.remove_mapper(fh);
+        self.handles.remove(fh);
+        self.pages.remove_handle(pages.vnode());
     }
 }

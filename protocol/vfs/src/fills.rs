@@ -32,6 +32,7 @@ impl Vfs {
         loop {
             request.end_serving();
             self.lapses.in_time().await;
+            pages.writing.stores.taken().await;
             pages.swept().await;
             self.client.acquire_map(handle).await?;
             if !request.begin_serving(PATIENCE * (1 << DOUBLINGS_MAX.min(times_overtaken))) {

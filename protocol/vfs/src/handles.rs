@@ -40,6 +40,10 @@ impl Handles {
         fh
     }
 
+    pub fn vnode(&self, fh: Fh) -> Option<Vnode> {
+        self.open.borrow().get(&fh).map(|(open, _)| open.vnode)
+    }
+
     pub fn remove(&self, fh: Fh) -> Option<OpenHandle> {
         let (open, handle) = self.open.borrow_mut().remove(&fh)?;
         self.lapses.note_closed(fh);

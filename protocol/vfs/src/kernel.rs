@@ -30,8 +30,12 @@ pub struct KernelCopy {
 pub enum SystemCall {
     Rename,
     Chown,
+    /// `pwritev2` with `RWF_APPEND`.
+    Append,
+    /// `pwritev2` with `RWF_NOAPPEND`.
+    WriteInPlace,
     Other,
-    /// The thread cannot be seen, or works for io_uring.
+    /// The thread cannot be seen, or its call's arguments are in memory, as for io_uring and AIO.
     Unknown,
 }
 
@@ -95,6 +99,17 @@ pub trait Kernel {
     /// it is absent, it sends one under a shared lock on the directory. `EINTR` ends the walk, and leaves the name as it is.
     /// Returns whether the last name was found.
     fn walk(&self, errand: ErrandId, dir: Vnode, path: &[Name]) -> Finished<bool>;
+
+    /// Opens the file, for `fsync`. That waits for the inode's lock and for every write-back, and then sends an `FSYNC`. It
+    /// keeps the lock until that is answered.
+    fn fsync(&self, vnode: Vnode) -> Finished;
+
+    /// Opens the file, for `sync_file_range`, which takes no lock on the inode. It begins the write-back of the dirty pages.
+    /// Unless it `waits`, it may leave some out. Before Linux 6.16 it never waits for the answers.
+    fn write_pages(&self, vnode: Vnode, waits: bool) -> Finished;
+
+    /// `fstatfs`. The kernel has one queue, so all that it has sent before this has been received when it ends.
+    fn catch_up(&self) -> Finished;
 
     /// Lends each thread real-time priority for a moment, so that it gets to let go of a page.
     fn hurry(&self, threads: Vec<u32>) -> Finished;

@@ -19,6 +19,7 @@ use larkfs_host::{Host, Signal};
 
 use crate::ids::Vnode;
 use crate::kernel::{Finished, Kernel};
+use crate::writes::Writing;
 
 pub(crate) const PAGE_BYTES: u64 = 4096;
 pub(crate) const WHOLE_FILE: Range<u64> = 0..u64::MAX;
@@ -42,7 +43,32 @@ pub(crate) struct FilePages {
     padding_held_until: Cell<Instant>,
     /// The latest callers of one-page fills. Such a page stays locked until its caller runs.
     fillers: RefCell<VecDeque<u32>>,
+    extent: RefCell<Extent>,
     changed: Signal,
+    pub writing: Writing,
+}
+
+/// Where the kernel may have pages. Each range covers all that it stands for, and perhaps more.
+#[derive(Default)]
+struct Extent {
+    present: Range<u64>,
+    has_had_pages: bool,
+    has_been_written: bool,
+    /// Whether any page has been dropped since the last cached write, and what has been filled after that.
+    refilled: Option<Range<u64>>,
+    /// The page in which an unanswered cached write ends. That keeps it locked, but only if it has yet to be filled.
+    half_written: Option<u64>,
+}
+
+fn overlap(one: &Range<u64>, other: &Range<u64>) -> bool {
+    one.start.max(other.start) < one.end.min(other.end)
+}
+
+/// Widens `hull` to the pages that overlap `bytes`.
+fn widen(hull: &mut Range<u64>, bytes: &Range<u64>) {
+    let start = bytes.start - bytes.start % PAGE_BYTES;
+    let end = bytes.end.checked_next_multiple_of(PAGE_BYTES).unwrap_or(u64::MAX);
+    *hull = if hull.is_empty() { start..end } else { start.min(hull.start)..end.max(hull.end) };
 }
 
 struct Request {
@@ -98,8 +124,48 @@ impl FilePages {
         self.locked.borrow().iter().any(|it| it.bytes.end > offset && it.served_until.get().is_none())
     }
 
+    /// Whether the kernel may have a page that overlaps `bytes`, or is about to.
+    pub fn may_have(&self, bytes: &Range<u64>) -> bool {
+        overlap(&self.extent.borrow().present, bytes) || self.is_filling(bytes)
+    }
+
+    pub fn has_had_pages(&self) -> bool {
+        self.extent.borrow().has_had_pages
+    }
+
+    /// Whether a page that a cached write has gone into may have been dropped, and filled again without that write.
+    pub fn may_have_refilled(&self, bytes: &Range<u64>) -> bool {
+        self.extent.borrow().refilled.as_ref().is_some_and(|it| overlap(it, bytes)) || self.is_filling(bytes)
+    }
+
+    fn is_filling(&self, bytes: &Range<u64>) -> bool {
+        self.locked.borrow().iter().any(|it| overlap(&it.bytes, bytes))
+    }
+
+    pub fn note_present(&self, bytes: &Range<u64>) {
+        let mut extent = self.extent.borrow_mut();
+        widen(&mut extent.present, bytes);
+        extent.has_had_pages = true;
+    }
+
+    /// A cached write is unanswered until the result is dropped.
+    pub fn begin_write(&self, bytes: Range<u64>) -> impl Drop {
+        self.note_present(&bytes);
+        self.extent.borrow_mut().has_been_written = true;
+        let is_whole = bytes.end.is_multiple_of(PAGE_BYTES) && bytes.end - bytes.start >= PAGE_BYTES;
+        self.extent.borrow_mut().half_written =
+            (!is_whole).then(|| bytes.end.next_multiple_of(PAGE_BYTES).saturating_sub(PAGE_BYTES));
+        self.changed.notify();
+        scopeguard::guard((), |()| {
+            let mut extent = self.extent.borrow_mut();
+            (extent.half_written, extent.refilled) = (None, None);
+        })
+    }
+
     /// A fill of `asked` is about to be answered with the bytes up to `end`.
     pub fn note_fill(&self, thread: u32, asked: Range<u64>, end: u64) {
+        self.note_present(&asked);
+        self.extent.borrow_mut().refilled.iter_mut().for_each(|refilled| widen(refilled, &asked));
         if end < asked.end {
             self.note_padding(end);
         }
@@ -116,6 +182,7 @@ impl FilePages {
 
     /// The kernel has removed the last page, whether or not anybody held it.
     pub fn note_removal(&self) {
+        self.extent.borrow_mut().refilled.get_or_insert_default();
         if self.padded_at.get().is_some() {
             self.padding_held_until.set(self.host.now() + GRACE);
         }
@@ -154,7 +221,15 @@ impl FilePages {
             {
                 pages.padded_at.set(None);
             }
-            pages.drop_round_requests(bytes).await;
+            pages.drop_round_requests(bytes.clone()).await;
+            {
+                let Extent { present, refilled, has_been_written, .. } = &mut *pages.extent.borrow_mut();
+                refilled.get_or_insert_default();
+                // Cached writes make pages without asking, also during a sweep.
+                if !*has_been_written && bytes.end >= present.end {
+                    present.end = present.end.min(bytes.start);
+                }
+            }
             if padded_at.is_some() {
                 pages.note_removal();
                 pages.padded_at.set(None);
@@ -183,7 +258,15 @@ impl FilePages {
         let mut pieces: Vec<(Range<u64>, Option<Finished>)> = vec![(bytes, None)];
         let mut hurry_at = self.host.now() + STUCK_AFTER;
         while !pieces.is_empty() {
-            for Request { bytes: locked, .. } in self.locked.borrow().iter().map(|it| &**it) {
+            let mut written = self.extent.borrow().half_written.map(|page| page..page + PAGE_BYTES);
+            if let Some(page) = &written
+                && pieces.iter().any(|(piece, _)| overlap(piece, page))
+                && self.kernel.abilities().runs_errands
+                && !self.evict(page.start).await
+            {
+                written = None;
+            }
+            for locked in self.locked.borrow().iter().map(|it| &it.bytes).chain(&written) {
                 let overlaps = |piece: &Range<u64>| piece.start < locked.end && locked.start < piece.end;
                 for (piece, drop) in Vec::from_iter(pieces.extract_if(.., |(piece, _)| overlaps(piece))) {
                     if let Some(left_behind) = drop.filter(|_| piece.end == u64::MAX) {
@@ -248,7 +331,9 @@ impl Pages {
                 padded_at,
                 padding_held_until,
                 fillers,
+                extent: RefCell::default(),
                 changed,
+                writing: Writing::default(),
             }
         };
         let pages = self.open.borrow_mut().entry(vnode).or_insert_with(|| Rc::new(first())).clone();

@@ -3,17 +3,18 @@
 //! Shutting a gate never waits, so a recall of attributes or names is answered at once. Whatever else is stale behind that
 //! gate is put right before it is opened again.
 
+use std::any::Any;
 use std::cell::OnceCell;
 use std::rc::{Rc, Weak};
 
 use futures::FutureExt;
-use futures::future::join_all;
+use futures::future::{LocalBoxFuture, join_all};
 use larkfs_base::{Ino, ShardId};
 use larkfs_fs::{Forgetting, Name};
 use larkfs_meta::Token;
 
 use crate::ids::Vnode;
-use crate::pages::WHOLE_FILE;
+use crate::pages::{FilePages, WHOLE_FILE};
 use crate::settling::PATIENCE;
 use crate::vfs::Vfs;
 use crate::vnodes::Place;
@@ -44,6 +45,16 @@ impl Recalls {
         })
     }
 
+    /// Begins `work` at once for each of the file's open vnodes.
+    fn for_each_open<F: Future + 'static>(
+        &self,
+        ino: Ino,
+        work: impl Fn(Rc<Vfs>, Rc<FilePages>) -> F,
+    ) -> LocalBoxFuture<'static, Vec<F::Output>> {
+        let open = self.vfs().map(|vfs| vfs.pages.all_of(ino)).unwrap_or_default();
+        join_all(open.into_iter().filter_map(|pages| Some(work(self.vfs()?, pages)))).boxed_local()
+    }
+
     fn settle(&self, ino: Ino) -> Forgetting {
         self.briefly(ino, async |vfs, vnode| vfs.settle_unasked(vnode).await)
     }
@@ -71,8 +82,25 @@ impl larkfs_fs::Kernel for Recalls {
 
     fn drop_pages(&self, ino: Ino) -> Forgetting {
         self.expire(&Token::Inode(ino));
-        let open = self.vfs().map(|vfs| vfs.pages.all_of(ino)).unwrap_or_default();
-        join_all(open.iter().map(|pages| pages.sweep(WHOLE_FILE))).map(drop).boxed_local()
+        self.for_each_open(ino, |vfs, pages| vfs.sweep_with_stores(&pages, WHOLE_FILE))
+            .map(drop)
+            .boxed_local()
+    }
+
+    fn pause_writes(&self, ino: Ino) -> LocalBoxFuture<'static, Box<dyn Any>> {
+        self.for_each_open(ino, Vfs::pause_writes).map(|pauses| Box::new(pauses) as _).boxed_local()
+    }
+
+    fn drain(&self, ino: Ino) -> LocalBoxFuture<'static, ()> {
+        self.for_each_open(ino, Vfs::drain).map(drop).boxed_local()
+    }
+
+    fn fence(&self, ino: Ino) {
+        self.vfs().inspect(|vfs| vfs.fence(ino));
+    }
+
+    fn catch_up(&self) -> LocalBoxFuture<'static, ()> {
+        join_all(self.vfs().map(|vfs| vfs.kernel.catch_up())).map(drop).boxed_local()
     }
 
     fn grow(&self, ino: Ino, _: u64) -> Forgetting {

@@ -90,8 +90,10 @@ impl Vfs {
                 self.settle_afresh_after(vnode, passed);
             }
         }
+        let _resizing;
         if let Some(pages) = self.pages.of(vnode) {
             let sizes = self.find_size(vnode).await;
+            _resizing = self.begin_resizing(pages.clone(), sizes.clone());
             if *sizes.start() < attr.size && !self.raise(&pages, attr.size).await {
                 return false;
             }

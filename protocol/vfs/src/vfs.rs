@@ -14,11 +14,11 @@ use crate::kernel::Kernel;
 use crate::lapses::Lapses;
 use crate::loans::Loans;
 use crate::moves::Moves;
-use crate::pages::Pages;
+use crate::pages::{Pages, WHOLE_FILE};
 use crate::recalls::Recalls;
 use crate::renames::LastLookups;
 use crate::settling::Settling;
-use crate::types::Inheritance;
+use crate::types::{AccessMode, Inheritance};
 use crate::vnodes::Vnodes;
 
 /// The file system, as one kernel sees it.
@@ -68,7 +68,11 @@ impl Vfs {
             this: recalls.0.get_or_init(|| this.clone()).clone(),
         });
         for open in inherited.handles.iter().filter(|open| !open.is_directory) {
-            vfs.vnodes.with(open.vnode, |_| vfs.pages.add_handle(open.vnode));
+            let pages = vfs.vnodes.with(open.vnode, |_| vfs.pages.add_handle(open.vnode));
+            pages.note_present(&WHOLE_FILE);
+            if open.flags.access == AccessMode::ReadWrite {
+                pages.writing.stores.add_mapper(open.fh, true);
+            }
         }
         vfs.revoke_inherited_loans(inherited.named);
         host.spawn(vfs.clone().keep_tidy());

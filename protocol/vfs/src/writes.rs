@@ -1,14 +1,40 @@
 //! Requests that change a file's contents, and that save them.
+//!
+//! The kernel's pages must show what the client does, apart from stores to mappings. A **cached** write is in the pages
+//! before its request is sent, so they are right once the client has taken it. After any other change, the pages that it
+//! has made false are swept before its request is answered.
+//!
+//! | File | Mechanism |
+//! |---|---|
+//! | `appends` | Which writes are appends. |
+//! | `pauses` | Taking the inode's lock, so that a token goes between two calls. |
+//! | `stores` | Stores to mappings. |
+
+mod appends;
+mod pauses;
+mod stores;
 
 use std::ops::Range;
+use std::pin::pin;
+use std::rc::Rc;
 
+use futures::future::{Either, select};
 use larkfs_base::Bytes;
-use larkfs_fs::{Allocate, Attr, Capability, LockFamily, LockOwner, Place, Revocation, Saving, SetAttr};
+use larkfs_fs::{
+    Allocate, Attr, Capability, Handle, LockFamily, LockOwner, Place, Revocation, Saving, SetAttr, WriteMode,
+};
+use scopeguard::ScopeGuard;
 
-use crate::error::Result;
+use self::appends::FormerEnds;
+use self::pauses::Pauses;
+use self::stores::Stores;
+use crate::error::{Error, Result};
 use crate::ids::{Fh, Vnode};
+use crate::pages::{FilePages, PAGE_BYTES, WHOLE_FILE};
+use crate::settling::PATIENCE;
 use crate::types::Origin;
 use crate::vfs::Vfs;
+use crate::vnodes::Role;
 
 /// The flags of a `WRITE` that is no write-back.
 #[derive(Debug, Clone, Copy, Default, PartialEq, Eq)]
@@ -31,64 +57,169 @@ pub struct AllocateMode {
     pub keep_size: bool,
 }
 
+/// What these mechanisms know of one open vnode.
+#[derive(Default)]
+pub(crate) struct Writing {
+    former_ends: FormerEnds,
+    pauses: Pauses,
+    pub stores: Stores,
+}
+
 impl Vfs {
     /// Takes all of `data` or none. That is kept as it is, so it should own no more memory than it shows.
     pub async fn write(
         &self,
-        _: Origin,
-        _: Vnode,
+        origin: Origin,
+        vnode: Vnode,
         fh: Fh,
         offset: u64,
         data: Bytes,
         flags: WriteFlags,
     ) -> Result<()> {
-        let place = if flags.append { Place::End } else { Place::At(offset) };
-        let saving = if flags.sync && flags.direct { Saving::Now } else { Saving::Later };
-        let handle = self.handles.resolve(fh).await?;
-        Ok(self.client.write(handle, place, data, revocation(flags.clears_set_ids), saving).await?)
+        let (pages, len) = (self.pages.of(vnode).ok_or(Error::Unusable)?, data.len() as u64);
+        let (aim, is_cached) = (offset..offset + len, !flags.direct);
+        let _arriving =
+            is_cached.then(|| (pages.begin_write(aim.clone()), Stores::ignore(&pages, aim.clone())));
+        let unanswered = scopeguard::guard((), |()| self.host.spawn(pages.sweep(aim.clone())));
+        let (mut stale, mut _overwriting) = (is_cached.then(|| aim.clone()), None);
+        let written = async {
+            let handle = self.handle_for_change(&pages, fh).await?;
+            let place = self.place(origin, &pages, handle, offset, flags.append).await?;
+            let mode = if place == Place::End { WriteMode::Append } else { WriteMode::Write };
+            self.client.wait_for_room(handle, data.len()).await?;
+            self.acquire(&pages, handle, mode).await?;
+
+            let start = if place == Place::End { self.client.size(vnode.ino()) } else { Some(offset) };
+            let lands = start.map_or(aim.clone(), |start| start..start + len);
+            stale = (!is_cached || start != Some(offset)).then(|| {
+                _overwriting = Some(Stores::ignore(&pages, lands.clone()));
+                offset.min(lands.start)..aim.end.max(lands.end)
+            });
+            let revoke = revocation(flags.clears_set_ids);
+            Ok(self.client.write(handle, place, data, revoke, saving(&aim, place, flags)).await?)
+        }
+        .await;
+        if let Some(stale) = stale.or(pages.may_have_refilled(&aim).then(|| aim.clone())) {
+            let grows = written.is_ok() && aim.end > *self.kernel_sizes(vnode).start();
+            self.forget_pages(&pages, stale, grows).await;
+        }
+        ScopeGuard::into_inner(unanswered);
+        written.inspect(|()| self.note_growth(vnode, aim.end))
     }
 
-    /// A `WRITE` with `FUSE_WRITE_CACHE`. It must not be dropped, and must be first polled before any later request is.
-    pub async fn write_back(&self, vnode: Vnode, fh: Fh, offset: u64, data: Bytes) -> Result<()> {
-        let handle = self.handles.resolve(fh).await?;
-        let old = self.client.read_pages(handle, offset, data.len()).await?.to_bytes();
-        Ok(self.client.write_stores(vnode.ino(), offset, old.clone(), data.slice(..old.len())).await?)
-    }
-
-    /// A `SETATTR` that has a size.
+    /// A `SETATTR` that has a size. The kernel drops the pages itself afterwards.
     pub async fn truncate(&self, origin: Origin, vnode: Vnode, fh: Option<Fh>, set: SetAttr) -> Result<Attr> {
-        Ok(match fh {
-            Some(fh) => self.client.setattr_through(self.handles.resolve(fh).await?, set).await?,
-            None => self.client_for(origin, &[], Some(vnode)).await?.setattr(vnode.ino(), set).await?,
-        })
+        let Some(pages) = self.pages.of(vnode) else {
+            return Ok(self.client_for(origin, &[], Some(vnode)).await?.setattr(vnode.ino(), set).await?);
+        };
+        let _no_write_backs = Stores::begin_truncation(&pages);
+        let truncated = async {
+            pages.writing.stores.taken().await;
+            Ok(match fh {
+                Some(fh) => {
+                    self.client.setattr_through(self.handle_for_change(&pages, fh).await?, set).await?
+                }
+                None => self.client_for(origin, &[], Some(vnode)).await?.setattr(vnode.ino(), set).await?,
+            })
+        };
+        // No dirty page can be dropped until this is answered, so mappings would go on showing those through a lapse.
+        let blocks_sweep = async {
+            loop {
+                self.until_lapse().await;
+                let swept = self.detach(pages.sweep(WHOLE_FILE));
+                if self.host.timeout(PATIENCE, swept).await.is_err() && pages.may_have_stores() {
+                    return;
+                }
+                self.lapses.in_time().await;
+            }
+        };
+        match select(pin!(truncated), pin!(blocks_sweep)).await {
+            Either::Left((truncated, _)) => truncated,
+            Either::Right(_) => Err(Error::Interrupted),
+        }
     }
 
     pub async fn fallocate(
         &self,
         origin: Origin,
-        _: Vnode,
+        vnode: Vnode,
         fh: Fh,
         range: Range<u64>,
         mode: AllocateMode,
     ) -> Result<()> {
-        let caller = self.kernel.caller(origin);
+        let (pages, caller) = (self.pages.of(vnode).ok_or(Error::Unusable)?, self.kernel.caller(origin));
         let revoke =
             revocation(caller.namespace.is_some() || !caller.capabilities.contains(&Capability::Fsetid));
+        let handle = self.handle_for_change(&pages, fh).await?;
+        self.acquire(&pages, handle, WriteMode::Write).await?;
+
+        let hole = if mode.zero { range.clone() } else { 0..0 };
+        let _overwriting = Stores::ignore(&pages, hole.clone());
+        let unanswered = scopeguard::guard((), |()| self.host.spawn(pages.sweep(hole.clone())));
         let how = Allocate { zero: mode.zero, grow: !mode.keep_size, revoke };
-        Ok(self.client.fallocate(self.handles.resolve(fh).await?, range, how).await?)
+        let allocated = self.client.fallocate(handle, range.clone(), how).await;
+        self.forget_pages(&pages, hole.clone(), false).await;
+        ScopeGuard::into_inner(unanswered);
+        allocated?;
+        self.note_growth(vnode, if how.grow { range.end } else { 0 });
+        Ok(())
     }
 
-    pub async fn fsync(&self, _: Origin, _: Vnode, fh: Fh) -> Result<()> {
-        Ok(self.client.fsync(self.handles.resolve(fh).await?).await?)
+    pub async fn fsync(&self, _: Origin, vnode: Vnode, fh: Fh) -> Result<()> {
+        if fh == Fh::OF_ERRANDS {
+            self.keep_paused(vnode).await;
+            return Ok(());
+        }
+        Ok(self.client.fsync(self.handle_after_stores(vnode, fh).await?).await?)
     }
 
     /// Comes with each `close`. Also lets go of the `fcntl` locks that `lock_owner` has on the file.
-    pub async fn flush(&self, _: Origin, _: Vnode, fh: Fh, lock_owner: u64) -> Result<()> {
-        if fh == Fh::OF_ERRANDS {
-            return Ok(());
-        }
+    pub async fn flush(&self, _: Origin, vnode: Vnode, fh: Fh, lock_owner: u64) -> Result<()> {
+        let Some(pages) = self.pages.of(vnode).filter(|_| fh != Fh::OF_ERRANDS) else { return Ok(()) };
+        pages.writing.stores.note_close(fh);
         let owner = LockOwner { family: LockFamily::Fcntl, id: lock_owner };
-        Ok(self.client.flush(self.handles.resolve(fh).await?, Some(owner)).await?)
+        Ok(self.client.flush(self.handle_after_stores(vnode, fh).await?, Some(owner)).await?)
+    }
+
+    /// Saves all that has been written on this machine.
+    pub async fn syncfs(&self) -> Result<()> {
+        Ok(self.client.sync().await?)
+    }
+
+    async fn handle_for_change(&self, pages: &FilePages, fh: Fh) -> Result<Handle> {
+        let handle = self.handle_after_stores(pages.vnode(), fh).await?;
+        let is_retired = self.vnodes.with(pages.vnode(), |known| known.role == Role::Retired);
+        if is_retired { Err(Error::Unusable) } else { Ok(handle) }
+    }
+
+    /// Sweeps the pages that a change has made false. If the file `grows`, so is the padding of the last one.
+    async fn forget_pages(&self, pages: &Rc<FilePages>, stale: Range<u64>, grows: bool) {
+        if !pages.may_have(&stale) {
+            return;
+        }
+        let end = if grows { u64::MAX } else { stale.end };
+        Box::pin(self.sweep_with_stores(pages, stale.start - stale.start % PAGE_BYTES..end)).await;
+        if grows {
+            Box::pin(pages.ready_to_grow()).await;
+        }
+    }
+
+    async fn until_lapse(&self) {
+        let lapses = self.lapses.count();
+        while let Some(deadline) = self.lapses.deadline().filter(|_| self.lapses.count() == lapses) {
+            self.host.sleep_until(deadline).await;
+        }
+    }
+}
+
+/// The kernel splits a cached write after its first page, if it lacks the rest of that.
+fn saving(aim: &Range<u64>, place: Place, flags: WriteFlags) -> Saving {
+    let may_go_on = !flags.direct && aim.end.is_multiple_of(PAGE_BYTES) && aim.end - aim.start < PAGE_BYTES;
+    match () {
+        // An `FSYNC` follows the last piece.
+        () if may_go_on && (place == Place::End || !flags.sync) => Saving::WithNext,
+        () if flags.sync => Saving::Now,
+        () => Saving::Later,
     }
 }
 

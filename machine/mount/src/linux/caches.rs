@@ -61,6 +61,14 @@ pub fn evict(vnode: Vnode, offset: u64) -> io::Result<bool> {
     Ok(is_resident & 1 == 0)
 }
 
+#[expect(unsafe_code)]
+pub fn write_pages(file: BorrowedFd, waits: bool) {
+    let waiting =
+        if waits { libc::SYNC_FILE_RANGE_WAIT_BEFORE | libc::SYNC_FILE_RANGE_WAIT_AFTER } else { 0 };
+    // SAFETY: this call has no pointer.
+    unsafe { libc::sync_file_range(file.as_raw_fd(), 0, 0, libc::SYNC_FILE_RANGE_WRITE | waiting) };
+}
+
 pub fn expire_name(vnode: Vnode) {
     let _the_kernel_may_lack_it = open(vnode, OFlags::PATH);
 }

@@ -113,6 +113,16 @@ pub async fn system_call(host: Host, thread: u32) -> SystemCall {
             {
                 return SystemCall::Unknown;
             }
+            Ok(libc::SYS_io_submit) => return SystemCall::Unknown,
+            Ok(libc::SYS_pwritev2) => {
+                let flags =
+                    call.split_whitespace().nth(6).and_then(|it| u64::from_str_radix(it.get(2..)?, 16).ok());
+                return match flags.map(|flags| flags as i32) {
+                    Some(flags) if flags & libc::RWF_APPEND != 0 => SystemCall::Append,
+                    Some(flags) if flags & libc::RWF_NOAPPEND != 0 => SystemCall::WriteInPlace,
+                    _ => SystemCall::Other,
+                };
+            }
             Ok(_) => return SystemCall::Other,
             // It is "running" until it has gone to sleep on its request.
             Err(_) => host.sleep(FALLING_ASLEEP_TIME).await,

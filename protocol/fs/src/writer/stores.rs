@@ -64,10 +64,12 @@ impl Writer {
             }
             Ok(())
         };
-        buffered.await.inspect_err(|&error| {
-            self.session.lose_stores(&file, error);
-            self.start_committer(&file);
-        })
+        buffered.await.inspect_err(|&error| self.lose_stores(&file, error))
+    }
+
+    pub fn lose_stores(&self, file: &File, error: Error) {
+        self.session.lose_stores(file, error);
+        self.start_committer(file);
     }
 
     /// [`Session::collect_stores`](crate::session::Session::collect_stores) for every file.

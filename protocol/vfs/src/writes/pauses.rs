@@ -1,0 +1,74 @@
+//! Letting a token go between two calls, and not in the middle of one.
+//!
+//! The kernel splits a cached write into several requests, and clears parts of pages after a truncation or a punch has been
+//! answered. It holds the inode's lock meanwhile. So the node takes that lock by an `fsync` of its own, and leaves that
+//! unanswered for the length of the **pause**.
+
+use std::cell::Cell;
+use std::pin::pin;
+use std::rc::Rc;
+
+use futures::future::select;
+use larkfs_fs::{Handle, WriteMode};
+use larkfs_host::Signal;
+
+use crate::error::Result;
+use crate::ids::Vnode;
+use crate::pages::{FilePages, WHOLE_FILE};
+use crate::settling::PATIENCE;
+use crate::vfs::Vfs;
+
+#[derive(Default)]
+pub(super) struct Pauses {
+    wanted: Cell<usize>,
+    /// Requests that have the inode's lock and are changing nothing: the node's own, and those that wait for a token.
+    idle_holders: Cell<usize>,
+    changed: Signal,
+}
+
+impl Pauses {
+    fn idle(&self) -> impl Drop {
+        self.idle_holders.update(|count| count + 1);
+        self.changed.notify();
+        scopeguard::guard((), |()| self.idle_holders.update(|count| count - 1))
+    }
+}
+
+impl Vfs {
+    /// The pause lasts until the result is dropped.
+    pub(crate) async fn pause_writes(self: Rc<Self>, pages: Rc<FilePages>) -> impl Drop {
+        let pauses = &pages.writing.pauses;
+        pauses.wanted.update(|count| count + 1);
+        let pause = scopeguard::guard(pages.clone(), |pages| {
+            pages.writing.pauses.wanted.update(|count| count - 1);
+            pages.writing.pauses.changed.notify();
+        });
+        let is_paused = || pauses.idle_holders.get() > 0;
+        if pages.may_have(&WHOLE_FILE) && !is_paused() {
+            let paused = pin!(pauses.changed.wait_until(is_paused));
+            // Whoever has the lock may be waiting for the machine that waits for this.
+            if self.host.timeout(PATIENCE, select(paused, self.kernel.fsync(pages.vnode()))).await.is_err() {
+                self.host.meters().add("mount_pauses_missed", 1);
+            }
+        }
+        pause
+    }
+
+    /// Serves the node's own `fsync`.
+    pub(super) async fn keep_paused(&self, vnode: Vnode) {
+        if let Some(pages) = self.pages.of(vnode) {
+            let (pauses, _idle) = (&pages.writing.pauses, pages.writing.pauses.idle());
+            pauses.changed.wait_until(|| pauses.wanted.get() == 0).await;
+        }
+    }
+
+    /// Gets a writer's token, for a request that has the inode's lock.
+    pub(super) async fn acquire(&self, pages: &FilePages, handle: Handle, mode: WriteMode) -> Result<()> {
+        while self.lapses.deadline().is_none() || !self.client.holds_write(handle, mode) {
+            let _idle = pages.writing.pauses.idle();
+            self.lapses.in_time().await;
+            Box::pin(self.client.acquire_write(handle, mode)).await?;
+        }
+        Ok(())
+    }
+}

@@ -1,0 +1,252 @@
+//! Stores to shared mappings.
+//!
+//! The node hears of them only when the kernel writes a page back. They need no writer's token, since the kernel does not
+//! ask before a program stores. So the page is compared with the client's bytes, and only what differs is saved.
+//!
+//! A write-back never fails, because the kernel would then leave out the `FLUSH` that gives up a program's locks. The file's
+//! handles fail instead.
+
+use std::cell::{Cell, RefCell};
+use std::collections::BTreeMap;
+use std::ops::Range;
+use std::pin::pin;
+use std::rc::Rc;
+
+use futures::future::select;
+use larkfs_base::{Bytes, Ino};
+use larkfs_fs::{Handle, WriteMode};
+use larkfs_host::{Budget, Signal};
+
+use crate::error::Result;
+use crate::ids::{Fh, Vnode};
+use crate::pages::{FilePages, PAGE_BYTES, WHOLE_FILE};
+use crate::vfs::Vfs;
+use crate::vnodes::Role;
+
+/// A page's write-back can wait in the kernel behind one earlier one. What comes later than that was stored later.
+const COLLECTING_ROUNDS_MAX: usize = 4;
+
+pub(crate) struct Stores {
+    /// The handles that can be mapped for writing, and whether a descriptor of each has been closed.
+    mappers: RefCell<BTreeMap<Fh, bool>>,
+    /// Where the pages differ from the client's bytes because of a change that is under way.
+    ignored: RefCell<Vec<Range<u64>>>,
+    /// The kernel holds write-backs back meanwhile.
+    is_truncating: Cell<bool>,
+    /// How many write-backs have come this far.
+    arrived: Cell<u64>,
+    taken: Cell<u64>,
+    saved: Cell<u64>,
+    answered: Cell<u64>,
+    taking: Budget,
+    saving: Budget,
+    changed: Signal,
+}
+
+impl Default for Stores {
+    fn default() -> Stores {
+        let (mappers, ignored, is_truncating, arrived, taken, saved, answered, changed) = Default::default();
+        let (taking, saving) = (Budget::new(1), Budget::new(1));
+        Stores { mappers, ignored, is_truncating, arrived, taken, saved, answered, taking, saving, changed }
+    }
+}
+
+impl Stores {
+    pub fn add_mapper(&self, fh: Fh, may_be_closed: bool) {
+        self.mappers.borrow_mut().insert(fh, may_be_closed);
+    }
+
+    pub fn remove_mapper(&self, fh: Fh) {
+        self.mappers.borrow_mut().remove(&fh);
+    }
+
+    pub(super) fn note_close(&self, fh: Fh) {
+        self.mappers.borrow_mut().entry(fh).and_modify(|is_closed| *is_closed = true);
+    }
+
+    /// Whether the client lacks a write-back that may have been answered.
+    pub fn are_waiting(&self) -> bool {
+        self.taken.get() < self.arrived.get()
+    }
+
+    /// Waits until the client has the write-backs that have arrived so far.
+    pub async fn taken(&self) {
+        let arrived = self.arrived.get();
+        self.changed.wait_until(|| self.taken.get() >= arrived).await
+    }
+
+    /// These bytes do not count as stored to until the result is dropped. A true store to them is overwritten.
+    pub(super) fn ignore(pages: &FilePages, bytes: Range<u64>) -> impl Drop {
+        let ignored = &pages.writing.stores.ignored;
+        ignored.borrow_mut().push(bytes.clone());
+        scopeguard::guard((), move |()| ignored.borrow_mut().retain(|it| *it != bytes))
+    }
+
+    pub(super) fn begin_truncation(pages: &FilePages) -> impl Drop {
+        pages.writing.stores.is_truncating.set(true);
+        scopeguard::guard(&pages.writing.stores, |stores| {
+            stores.is_truncating.set(false);
+            stores.changed.notify();
+        })
+    }
+
+    fn count(&self, stage: &Cell<u64>) -> u64 {
+        stage.update(|count| count + 1);
+        self.changed.notify();
+        stage.get()
+    }
+}
+
+impl FilePages {
+    pub(super) fn may_have_stores(&self) -> bool {
+        !self.writing.stores.mappers.borrow().is_empty() && self.has_had_pages()
+    }
+}
+
+impl Vfs {
+    /// A `WRITE` with `FUSE_WRITE_CACHE`. It must be first polled before any later request is.
+    ///
+    /// From Linux 6.16, `munmap` and `exit` wait for the answer. If the program may have no descriptor left whose `close`
+    /// would save the stores, they are saved first. But nothing is waited for in a lapse, since the pages must then go.
+    pub async fn write_back(&self, vnode: Vnode, fh: Fh, offset: u64, data: Bytes) -> Result<()> {
+        let Some(pages) = self.pages.of(vnode) else { return Ok(()) };
+        let stores = &pages.writing.stores;
+        let (number, ignored) = (stores.count(&stores.arrived), stores.ignored.borrow().clone());
+        scopeguard::defer!(_ = stores.count(&stores.answered));
+        let must_save = stores.mappers.borrow().values().any(|&is_closed| is_closed);
+        if must_save && pages.is_being_swept() && stores.answered.get() + 1 == number {
+            // A program is making pages dirty again, and the sweep would wait for one commit each.
+            drop(self.kernel.write_pages(vnode, false));
+        }
+        let (vfs, file) = (self.shared(), pages.clone());
+        let done = self.detach(async move {
+            let stores = &file.writing.stores;
+            let turn = stores.taking.take(1).await;
+            let is_retired = || vfs.vnodes.get(vnode, |known| known.role) == Some(Role::Retired);
+            if !is_retired()
+                && vfs.take_stores(&file, fh, offset, data, ignored).await.is_err()
+                && !is_retired()
+            {
+                vfs.client.lose_stores(vnode.ino());
+            }
+            stores.count(&stores.taken);
+            drop(turn);
+            if must_save {
+                // One save serves all that have been taken during the one before.
+                let _turn = stores.saving.take(1).await;
+                if stores.saved.get() < number {
+                    stores.saved.set(stores.taken.get());
+                    let _its_handles_report_that = vfs.client.save(vnode.ino()).await;
+                }
+            }
+        });
+        select(pin!(done), pin!(self.until_lapse())).await;
+        Ok(())
+    }
+
+    async fn take_stores(
+        &self,
+        pages: &FilePages,
+        fh: Fh,
+        offset: u64,
+        new: Bytes,
+        mut ignored: Vec<Range<u64>>,
+    ) -> Result<()> {
+        let (handle, end) = (self.handles.resolve(fh).await?, offset + new.len() as u64);
+        debug_assert!(offset.is_multiple_of(PAGE_BYTES));
+        ignored.retain(|it| it.start < end && offset < it.end);
+        // No other machine can have changed a writer's pages, so it does no harm to save them whole.
+        let mut old = None;
+        if !ignored.is_empty() || !self.client.holds_write(handle, WriteMode::Write) {
+            let mut bytes = self.client.read_pages(handle, offset, new.len()).await?.pieces().concat();
+            bytes.resize(new.len(), 0);
+            for range in ignored {
+                let within =
+                    (range.start.max(offset) - offset) as usize..(range.end.min(end) - offset) as usize;
+                bytes[within.clone()].copy_from_slice(&new[within]);
+            }
+            old = Some(Bytes::from(bytes));
+        }
+        // The kernel does not say who has stored. It may have been a program whose handle has failed.
+        let mappers = Vec::from_iter(pages.writing.stores.mappers.borrow().keys().copied());
+        for mapper in mappers {
+            if let Ok(handle) = self.handles.resolve(mapper).await {
+                self.client.check(handle)?;
+            }
+        }
+        Ok(self.client.write_stores(pages.vnode().ino(), offset, old, new).await?)
+    }
+
+    /// For a request that must not overtake the write-backs that came before it.
+    pub(crate) async fn handle_after_stores(&self, vnode: Vnode, fh: Fh) -> Result<Handle> {
+        if let Some(pages) = self.pages.of(vnode) {
+            pages.writing.stores.taken().await;
+        }
+        self.handles.resolve(fh).await
+    }
+
+    /// Like [`FilePages::sweep`], but it ends only once the client has the stores to those pages.
+    pub(crate) fn sweep_with_stores(
+        &self,
+        pages: &Rc<FilePages>,
+        bytes: Range<u64>,
+    ) -> impl Future<Output = ()> + use<> {
+        if pages.may_have_stores() && bytes == WHOLE_FILE {
+            // The sweep would write them one at a time.
+            drop(self.kernel.write_pages(pages.vnode(), false));
+        }
+        let (vfs, pages, swept) = (self.shared(), pages.clone(), pages.sweep(bytes));
+        async move {
+            swept.await;
+            if pages.may_have_stores() {
+                vfs.collect_write_backs(&pages.writing.stores).await;
+            }
+        }
+    }
+
+    /// Gives the client all stores that have been made. It takes no lock, since `rename` and `link` have the inode's.
+    pub(crate) async fn drain(self: Rc<Self>, pages: Rc<FilePages>) {
+        if pages.may_have_stores() {
+            match self.kernel.abilities().runs_errands {
+                true => self.kernel.write_pages(pages.vnode(), true).await,
+                false => self.detach(pages.sweep(WHOLE_FILE)).await,
+            }
+            self.collect_write_backs(&pages.writing.stores).await;
+        }
+    }
+
+    /// Before Linux 6.16 a page counts as written once its write-back is queued. An answer can set another one free.
+    async fn collect_write_backs(&self, stores: &Stores) {
+        for round in 0..COLLECTING_ROUNDS_MAX {
+            let arrived = stores.arrived.get();
+            stores
+                .changed
+                .wait_until(|| stores.answered.get() >= arrived && !stores.is_truncating.get())
+                .await;
+            self.kernel.catch_up().await;
+            // The first round may have overtaken an answer on its way to the kernel.
+            if stores.arrived.get() == arrived && (round > 0 || arrived == 0) {
+                break;
+            }
+        }
+        stores.taken().await;
+    }
+
+    /// The file's unsaved writes have been dropped, so the kernel's pages and size are false.
+    ///
+    /// A program that has stored to a mapping can be told so only by `SIGBUS`. So such a vnode is retired: none of its pages
+    /// is filled again, and whoever opens the file gets another.
+    pub(crate) fn fence(&self, ino: Ino) {
+        for pages in self.pages.all_of(ino) {
+            let (vfs, vnode) = (self.shared(), pages.vnode());
+            if pages.may_have_stores() && pages.writing.stores.arrived.get() > 0 {
+                self.vnodes.with(vnode, |known| known.role = Role::Retired);
+            }
+            let swept = self.sweep_with_stores(&pages, WHOLE_FILE);
+            self.host.spawn(async move {
+                swept.await;
+                vfs.settle_after_lock(vnode);
+            });
+        }
+    }
+}
