@@ -289,6 +289,12 @@ impl Client {
         self.parts.writer.acquire_write(handle, mode).await
     }
 
+    /// Whether the last write may be only the [first piece](Saving::WithNext) of an append. The next append then waits for
+    /// no token, so that both are saved together or not at all.
+    pub fn is_amid_append(&self, ino: Ino) -> bool {
+        self.parts.files.file(ino).is_some_and(|file| file.buffer.borrow_mut().is_amid_append())
+    }
+
     /// Sets room aside for the handle's next write. If that has its token too, it waits only if it must be saved at once.
     pub async fn wait_for_room(&self, handle: Handle, bytes: usize) -> Result<()> {
         self.parts.writer.set_room_aside(handle, bytes).await
@@ -435,6 +441,11 @@ impl Client {
     /// Says that dropping the file's pages may go on for this long after the lease has ended.
     pub async fn mark_slow(&self, ino: Ino, sweep_time: Duration) -> Result<()> {
         Ok(self.parts.session.ask(Query::NoteSlow { ino, sweep_time }).await.outcome.map(drop)?)
+    }
+
+    /// See [`Query::NoteLingering`].
+    pub async fn note_lingering(&self, ino: Ino, handle: u64, lingers: bool) {
+        self.parts.session.ask(Query::NoteLingering { ino, handle, lingers }).await;
     }
 
     /// What the kernel's clean pages hold. It waits for no token, so a drop may wait for it.

@@ -139,8 +139,11 @@ impl Writer {
             Some(room) => Some(room),
             None => self.wait_for_room(&file, charge).await?,
         };
-        self.acquire_write(handle, if place == Place::End { WriteMode::Append } else { WriteMode::Write })
-            .await?;
+        if place != Place::End {
+            self.acquire_write(handle, WriteMode::Write).await?;
+        } else if !file.buffer.borrow_mut().is_amid_append() {
+            self.acquire_write(handle, WriteMode::Append).await?;
+        }
         let edit = Edit::Put(place, data.into());
         if saving == Saving::Now || ends_commit || !self.may_buffer() {
             self.traffic.count("client_written_bytes", file.ino, edit.bytes());

@@ -1,5 +1,7 @@
 //! Having every node save what it has of a file, for a program that takes the file to be whole.
 
+use std::cell::RefCell;
+use std::collections::{BTreeMap, BTreeSet};
 use std::rc::Rc;
 
 use larkfs_base::{Ino, LeaseId};
@@ -8,6 +10,7 @@ use larkfs_meta::{Entry, Handover, Kind, Redirect, Refusal, Submit, Token};
 use larkfs_shard::Step;
 use serde::{Deserialize, Serialize};
 
+use crate::tokens::Holders;
 use crate::{Failure, Manager};
 
 /// From the manager of a directory in which the file is getting a name.
@@ -24,7 +27,42 @@ impl Request for Drain {
     type Reply = Result<bool, Redirect>;
 }
 
+/// See [`Query::NoteLingering`](larkfs_meta::Query::NoteLingering).
+#[derive(Default)]
+pub(crate) struct Lingering(RefCell<BTreeMap<Ino, BTreeSet<(LeaseId, u64)>>>);
+
+impl Lingering {
+    pub fn set(&self, ino: Ino, lease: LeaseId, handle: u64, lingers: bool) {
+        let mut files = self.0.borrow_mut();
+        let handles = files.entry(ino).or_default();
+        if lingers {
+            handles.insert((lease, handle));
+        } else {
+            handles.retain(|&(holder, its)| (holder.node, its) != (lease.node, handle));
+        }
+        if handles.is_empty() {
+            files.remove(&ino);
+        }
+    }
+
+    pub fn forget(&self, lease: LeaseId) {
+        self.0.borrow_mut().retain(|_, handles| {
+            handles.retain(|&(holder, _)| holder != lease);
+            !handles.is_empty()
+        });
+    }
+}
+
 impl Manager {
+    pub(crate) async fn drain_lingering(&self, ino: Ino, opener: LeaseId) {
+        let handles = self.lingering.0.borrow().get(&ino).cloned().unwrap_or_default();
+        let others = handles.into_iter().filter(|&(holder, _)| holder != opener);
+        let holders = Holders::from_iter(others.map(|(holder, _)| (holder, vec![Token::Unsaved(ino)])));
+        if !holders.is_empty() {
+            self.recall(holders).await;
+        }
+    }
+
     /// Returns whether all who answered have saved everything. The `asker` sees to its own writes.
     pub(crate) async fn drain(self: Rc<Self>, ino: Ino, asker: LeaseId) -> Result<bool, Redirect> {
         self.unblocked.wait_until(|| self.roll_called.get()).await;

@@ -177,7 +177,7 @@ impl Vfs {
                 vfs.release(fh)
             });
         }
-        pages.writing.stores.remove_mapper(fh);
+        self.remove_mapper(&pages, fh);
         self.handles.remove(fh);
         self.pages.remove_handle(pages.vnode());
     }

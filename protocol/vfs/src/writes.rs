@@ -85,9 +85,13 @@ impl Vfs {
         let written = async {
             let handle = self.handle_for_change(&pages, fh).await?;
             let place = self.place(origin, &pages, handle, offset, flags.append).await?;
-            let mode = if place == Place::End { WriteMode::Append } else { WriteMode::Write };
             self.client.wait_for_room(handle, data.len()).await?;
-            self.acquire(&pages, handle, mode).await?;
+            match place {
+                Place::End if flags.direct => self.acquire(&pages, handle, WriteMode::Append).await?,
+                Place::End if self.client.is_amid_append(vnode.ino()) => {}
+                // A cached append may come in pieces, between which no other machine must append.
+                _ => self.acquire(&pages, handle, WriteMode::Write).await?,
+            }
 
             let start = if place == Place::End { self.client.size(vnode.ino()) } else { Some(offset) };
             let lands = start.map_or(aim.clone(), |start| start..start + len);
@@ -178,7 +182,8 @@ impl Vfs {
         let Some(pages) = self.pages.of(vnode).filter(|_| fh != Fh::OF_ERRANDS) else { return Ok(()) };
         pages.writing.stores.note_close(fh);
         let owner = LockOwner { family: LockFamily::Fcntl, id: lock_owner };
-        Ok(self.client.flush(self.handle_after_stores(vnode, fh).await?, Some(owner)).await?)
+        let flushed = self.client.flush(self.handle_after_stores(vnode, fh).await?, Some(owner));
+        Ok(futures::join!(self.announce_lingering(&pages), flushed).1?)
     }
 
     /// Saves all that has been written on this machine.

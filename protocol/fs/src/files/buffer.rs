@@ -244,6 +244,11 @@ impl Buffer {
         self.accepted().any(Batch::has_appends)
     }
 
+    pub fn is_amid_append(&mut self) -> bool {
+        let ends_with_append = |batch: &Batch| batch.edits.last().is_some_and(Edit::is_append);
+        self.open_batch().is_some_and(|batch| batch.awaits_piece_until.is_some() && ends_with_append(batch))
+    }
+
     pub fn sent_count(&self) -> usize {
         self.batches.iter().take_while(|batch| batch.sent).count()
     }

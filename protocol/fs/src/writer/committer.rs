@@ -8,7 +8,7 @@ use futures::future::select;
 use larkfs_base::{Instant, MIB};
 use larkfs_meta::{Basis, Marking, WRITES_PER_COMMIT_MAX, WriteMode};
 
-use super::{STUCK_RETRY_PAUSE, Writer};
+use super::{NEXT_PIECE_WAIT, STUCK_RETRY_PAUSE, Writer};
 use crate::files::buffer::{Batch, COMMIT_DELAY, Stage};
 use crate::files::{Activity, File, Open};
 
@@ -95,6 +95,13 @@ impl Writer {
             let stuck = file.buffer.borrow().stuck();
             stuck.inspect(|&error| self.session.fence(file, error));
             file.buffer.borrow_mut().begin_flush();
+        }
+        // Time in which the node was away does not count.
+        if let Some(batch) = file.buffer.borrow_mut().open_batch().filter(|_| file.tenure.is_stranded()) {
+            batch
+                .awaits_piece_until
+                .iter_mut()
+                .for_each(|it| *it = self.session.host().now() + NEXT_PIECE_WAIT);
         }
         let seal_time = file
             .buffer

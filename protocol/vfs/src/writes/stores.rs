@@ -26,9 +26,18 @@ use crate::vnodes::Role;
 /// A page's write-back can wait in the kernel behind one earlier one. What comes later than that was stored later.
 const COLLECTING_ROUNDS_MAX: usize = 4;
 
+/// The state of a handle that can be mapped for writing.
+#[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
+enum Mapper {
+    Open,
+    /// One of its descriptors has been closed, so no further `FLUSH` may come.
+    Lingering,
+    /// The manager knows that.
+    Announced,
+}
+
 pub(crate) struct Stores {
-    /// The handles that can be mapped for writing, and whether a descriptor of each has been closed.
-    mappers: RefCell<BTreeMap<Fh, bool>>,
+    mappers: RefCell<BTreeMap<Fh, Mapper>>,
     /// Where the pages differ from the client's bytes because of a change that is under way.
     ignored: RefCell<Vec<Range<u64>>>,
     /// The kernel holds write-backs back meanwhile.
@@ -53,15 +62,11 @@ impl Default for Stores {
 
 impl Stores {
     pub fn add_mapper(&self, fh: Fh, may_be_closed: bool) {
-        self.mappers.borrow_mut().insert(fh, may_be_closed);
-    }
-
-    pub fn remove_mapper(&self, fh: Fh) {
-        self.mappers.borrow_mut().remove(&fh);
+        self.mappers.borrow_mut().insert(fh, if may_be_closed { Mapper::Lingering } else { Mapper::Open });
     }
 
     pub(super) fn note_close(&self, fh: Fh) {
-        self.mappers.borrow_mut().entry(fh).and_modify(|is_closed| *is_closed = true);
+        self.mappers.borrow_mut().entry(fh).and_modify(|mapper| *mapper = Mapper::Lingering.max(*mapper));
     }
 
     /// Whether the client lacks a write-back that may have been answered.
@@ -113,7 +118,7 @@ impl Vfs {
         let stores = &pages.writing.stores;
         let (number, ignored) = (stores.count(&stores.arrived), stores.ignored.borrow().clone());
         scopeguard::defer!(_ = stores.count(&stores.answered));
-        let must_save = stores.mappers.borrow().values().any(|&is_closed| is_closed);
+        let must_save = stores.mappers.borrow().values().any(|&mapper| mapper != Mapper::Open);
         if must_save && pages.is_being_swept() && stores.answered.get() + 1 == number {
             // A program is making pages dirty again, and the sweep would wait for one commit each.
             drop(self.kernel.write_pages(vnode, false));
@@ -175,6 +180,24 @@ impl Vfs {
             }
         }
         Ok(self.client.write_stores(pages.vnode().ino(), offset, old, new).await?)
+    }
+
+    /// Before Linux 6.16 `munmap` and `exit` wait for nothing, so whoever opens the file elsewhere must wait instead.
+    pub(crate) async fn announce_lingering(&self, pages: &FilePages) {
+        let mappers = &pages.writing.stores.mappers;
+        let next = || mappers.borrow().iter().find(|it| *it.1 == Mapper::Lingering).map(|(&fh, _)| fh);
+        while let Some(fh) = next().filter(|_| pages.may_have(&WHOLE_FILE)) {
+            let announced = Box::pin(self.client.note_lingering(pages.vnode().ino(), fh.0, true));
+            mappers.borrow_mut().insert(fh, Mapper::Announced);
+            select(announced, pin!(self.until_lapse())).await;
+        }
+    }
+
+    pub(crate) fn remove_mapper(&self, pages: &FilePages, fh: Fh) {
+        if pages.writing.stores.mappers.borrow_mut().remove(&fh) == Some(Mapper::Announced) {
+            let (client, ino) = (self.client.clone(), pages.vnode().ino());
+            self.host.spawn(async move { client.note_lingering(ino, fh.0, false).await });
+        }
     }
 
     /// For a request that must not overtake the write-backs that came before it.
