@@ -84,7 +84,7 @@ impl Calls {
     }
 
     pub(super) async fn syncfs(&self) -> Result<Reply> {
-        done(self.vfs.client().flush_all().await.map_err(Into::into))
+        done(self.vfs.syncfs().await)
     }
 
     pub(super) fn release(&self, mut request: Request) -> Result<Reply> {
