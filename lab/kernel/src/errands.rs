@@ -1,0 +1,177 @@
+//! The node's notices, and the system calls that it makes on its own mount.
+
+use std::future::ready;
+use std::ops::Range;
+use std::rc::Rc;
+use std::time::Duration;
+
+use futures::FutureExt;
+use futures::channel::oneshot;
+use larkfs_base::Instant;
+use larkfs_fs::{Attr, Caller, Capability, Name};
+use larkfs_vfs::{
+    Abilities, AttrChange, ErrandId, Finished, Kernel, KernelCopy, Origin, Protections, SystemCall, Vnode,
+};
+
+use crate::inodes::Inode;
+use crate::linux::{Linux, Thread};
+use crate::names::Trust;
+use crate::pages::PAGE_BYTES;
+
+const WAKING_TIME: Duration = Duration::from_micros(20);
+
+fn copy_of(inode: &Inode) -> Option<KernelCopy> {
+    let Attr { size, mode, uid, gid, .. } = inode.attr.get();
+    Some(KernelCopy { size, mode, uid, gid })
+}
+
+impl Linux {
+    /// Runs `call` on another thread.
+    fn run<T: 'static>(
+        &self,
+        errand: ErrandId,
+        call: impl AsyncFnOnce(&Thread) -> T + 'static,
+    ) -> Finished<T> {
+        let (thread, (sender, result)) =
+            (self.thread(0, SystemCall::Other, Some(errand)), oneshot::channel());
+        self.host.spawn(async move {
+            thread.linux.host.sleep(WAKING_TIME).await;
+            thread.may_be_preempted().await;
+            let outcome = call(&thread).await;
+            thread.may_be_preempted().await;
+            drop(sender.send(outcome));
+        });
+        result.map(|outcome| outcome.expect("no task outlives its process")).boxed_local()
+    }
+
+    /// As [`Linux::run`], after `open_by_handle_at`.
+    fn run_on<T: Default + 'static>(
+        &self,
+        errand: ErrandId,
+        vnode: Vnode,
+        call: impl AsyncFnOnce(&Thread, Rc<Inode>) -> T + 'static,
+    ) -> Finished<T> {
+        self.run(errand, async move |thread| match thread.linux.open_by_handle(vnode) {
+            Some(inode) => call(thread, inode).await,
+            None => T::default(),
+        })
+    }
+
+    /// The same for a call that needs the file open for reading, and so passes its gate.
+    fn run_on_open<T: Default + 'static>(
+        &self,
+        vnode: Vnode,
+        call: impl AsyncFnOnce(&Thread, &Rc<Inode>) -> T + 'static,
+    ) -> Finished<T> {
+        self.run_on(ErrandId::OTHER, vnode, async |thread, inode| {
+            match thread.check_access(&inode, 0).await {
+                Ok(()) => call(thread, &inode).await,
+                Err(_) => T::default(),
+            }
+        })
+    }
+
+    fn open_by_handle(&self, vnode: Vnode) -> Option<Rc<Inode>> {
+        let inode = self.inode(vnode)?;
+        inode.latest_name().inspect(|name| name.valid_until.set(Instant::default()));
+        Some(inode)
+    }
+}
+
+impl Kernel for Linux {
+    fn abilities(&self) -> Abilities {
+        Abilities { runs_errands: true, maps_direct_files: self.settings.is_recent }
+    }
+
+    fn expire(&self, vnode: Vnode) -> bool {
+        let Some(inode) = self.inode(vnode) else { return false };
+        self.void_answers(&inode);
+        inode.valid_until.set(Instant::default());
+        true
+    }
+
+    fn drop_pages(&self, vnode: Vnode, bytes: Range<u64>) -> Finished {
+        self.run(ErrandId::OTHER, async move |thread| {
+            if let Some(inode) = thread.linux.inode(vnode) {
+                thread.linux.expire(vnode);
+                thread.drop_pages(&inode, bytes).await;
+            }
+        })
+    }
+
+    fn raise_size(&self, vnode: Vnode, size: u64) -> Finished {
+        self.run(ErrandId::OTHER, async move |thread| {
+            if let Some(inode) = thread.linux.inode(vnode) {
+                if inode.size() < size {
+                    thread.linux.note_written(&inode, size);
+                }
+                inode.pages.lock((size - 1) / PAGE_BYTES).await;
+            }
+        })
+    }
+
+    fn evict(&self, vnode: Vnode, offset: u64) -> Finished<bool> {
+        self.run_on_open(vnode, async move |_, inode| {
+            inode.pages.evict_from(offset / PAGE_BYTES);
+            inode.pages.get(offset / PAGE_BYTES).is_none_or(|page| !page.is_filled.get())
+        })
+    }
+
+    fn expire_names(&self, vnodes: Vec<Vnode>) -> Finished {
+        self.run(ErrandId::OTHER, async move |thread| {
+            vnodes.into_iter().for_each(|vnode| drop(thread.linux.open_by_handle(vnode)))
+        })
+    }
+
+    fn peek(&self, vnode: Vnode) -> Finished<Option<KernelCopy>> {
+        self.run_on(ErrandId::OTHER, vnode, async |_, inode| copy_of(&inode))
+    }
+
+    fn refresh(&self, errand: ErrandId, vnode: Vnode) -> Finished<Option<KernelCopy>> {
+        self.run_on(errand, vnode, async |thread, inode| {
+            let _may_be_refused = thread.refresh(&inode, None).await;
+            copy_of(&inode)
+        })
+    }
+
+    fn touch(&self, errand: ErrandId, vnode: Vnode) -> Finished {
+        self.run_on(errand, vnode, async |thread, inode| {
+            _ = thread.set_attr(&inode, AttrChange::default()).await
+        })
+    }
+
+    fn walk(&self, errand: ErrandId, dir: Vnode, path: &[Name]) -> Finished<bool> {
+        let path = path.to_vec();
+        self.run_on(errand, dir, async move |thread, dir| {
+            thread.walk(dir, &path, Trust::Timeouts).await.is_ok()
+        })
+    }
+
+    fn hurry(&self, _: Vec<u32>) -> Finished {
+        self.run(ErrandId::OTHER, async |_| ())
+    }
+
+    fn caller(&self, Origin { uid, gid, .. }: Origin) -> Caller {
+        use Capability::{Chown, DacOverride, Fowner, Fsetid, Setfcap};
+        let capabilities =
+            if uid == 0 { vec![Chown, DacOverride, Fowner, Fsetid, Setfcap] } else { Vec::new() };
+        Caller { uid, groups: vec![gid], capabilities, ..Caller::default() }
+    }
+
+    fn is_administrator(&self, origin: Origin) -> bool {
+        origin.uid == 0
+    }
+
+    fn system_call(&self, origin: Origin) -> Finished<SystemCall> {
+        ready(self.system_calls.borrow().get(&origin.thread).copied().unwrap_or(SystemCall::Unknown))
+            .boxed_local()
+    }
+
+    fn protections(&self) -> Protections {
+        Protections::default()
+    }
+
+    fn account(&self, uid: u32) -> u32 {
+        uid
+    }
+}

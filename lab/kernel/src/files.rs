@@ -1,0 +1,349 @@
+//! System calls on descriptors, and loads and stores through mappings.
+
+use std::cell::Cell;
+use std::future::pending;
+use std::ops::Range;
+use std::rc::Rc;
+
+use larkfs_base::Bytes;
+use larkfs_fs::{Attr, Lock, LockFamily, LockOwner, Seek, XattrMode};
+use larkfs_vfs::{
+    AllocateMode, AttrChange, Fh, OpenFlags, OpenReply, Origin, ReadInto, Result, SystemCall, Time, Vfs,
+    Vnode, WriteFlags,
+};
+
+use crate::inodes::Inode;
+use crate::linux::{Linux, Thread};
+use crate::names::Dentry;
+use crate::pages::{PAGE_BYTES, Page, REQUEST_PAGES_MAX};
+
+const WHOLE_FILE: Range<u64> = 0..u64::MAX;
+const REQUEST_BYTES_MAX: usize = (REQUEST_PAGES_MAX * PAGE_BYTES) as usize;
+
+/// `SIGBUS`.
+#[derive(Debug, Clone, Copy, PartialEq, Eq)]
+pub struct BusError;
+
+/// What a descriptor shares with its requests in the background. It is released when the last of them has gone.
+pub(crate) struct Opened {
+    pub inode: Rc<Inode>,
+    pub reply: OpenReply,
+    linux: Rc<Linux>,
+    flags: OpenFlags,
+    uid: u32,
+    _name: Option<Rc<Dentry>>,
+}
+
+impl Drop for Opened {
+    fn drop(&mut self) {
+        self.linux.vfs().inspect(|vfs| vfs.release(self.reply.fh));
+    }
+}
+
+/// A descriptor, with a shared mapping of the whole file. If it is dropped, it is closed in the background.
+pub struct File {
+    opened: Rc<Opened>,
+    is_mapped: Cell<bool>,
+    is_closed: bool,
+}
+
+impl Drop for File {
+    fn drop(&mut self) {
+        if !self.is_closed {
+            let file =
+                File { opened: self.opened.clone(), is_mapped: self.is_mapped.clone(), is_closed: true };
+            self.opened.linux.host.spawn(async move { _ = file.close().await });
+        }
+    }
+}
+
+pub(crate) fn truncation(size: u64, fh: Fh) -> AttrChange {
+    AttrChange { size: Some(size), mtime: Some(Time::Now), fh: Some(fh), ..AttrChange::default() }
+}
+
+/// Each page's index, and its part of `bytes`.
+fn parts_of(bytes: Range<u64>) -> impl Iterator<Item = (u64, Range<u64>)> {
+    (bytes.start / PAGE_BYTES..bytes.end.div_ceil(PAGE_BYTES)).map(move |index| {
+        let start = index * PAGE_BYTES;
+        (index, bytes.start.saturating_sub(start)..(bytes.end - start).min(PAGE_BYTES))
+    })
+}
+
+impl File {
+    pub(crate) fn new(thread: &Thread, inode: Rc<Inode>, flags: OpenFlags, reply: OpenReply) -> File {
+        let (linux, uid, _name) = (thread.linux.clone(), thread.origin.uid, inode.latest_name());
+        let opened = Rc::new(Opened { inode, reply, linux, flags, uid, _name });
+        File { opened, is_mapped: Cell::new(false), is_closed: false }
+    }
+
+    fn begin(&self) -> (Thread, &Rc<Inode>, Fh) {
+        let Opened { linux, uid, inode, reply, .. } = &*self.opened;
+        (linux.thread(*uid, SystemCall::Other, None), inode, reply.fh)
+    }
+
+    /// A call that is one request.
+    async fn ask<T>(&self, request: impl AsyncFnOnce(&Vfs, Origin, Vnode, Fh) -> T) -> T {
+        let (thread, inode, fh) = self.begin();
+        thread.ask(async |vfs, origin| request(vfs, origin, inode.vnode, fh).await).await
+    }
+
+    pub fn has_direct_io(&self) -> bool {
+        self.opened.reply.direct_io
+    }
+
+    pub async fn stat(&self) -> Result<Attr> {
+        let (thread, inode, _) = self.begin();
+        thread.stat(inode, None).await
+    }
+
+    pub async fn set_attr(&self, change: AttrChange) -> Result<()> {
+        let (thread, inode, _) = self.begin();
+        thread.set_attr(inode, change).await
+    }
+
+    pub async fn truncate(&self, size: u64) -> Result<()> {
+        self.set_attr(truncation(size, self.opened.reply.fh)).await
+    }
+
+    pub async fn xattr(&self, name: &[u8]) -> Result<Bytes> {
+        self.ask(async |vfs, origin, vnode, _| vfs.getxattr(origin, vnode, name).await).await
+    }
+
+    pub async fn set_xattr(&self, name: &[u8], value: &[u8]) -> Result<()> {
+        let _locked = self.opened.inode.lock.exclusive().await;
+        self.ask(async |vfs, origin, vnode, _| {
+            vfs.setxattr(origin, vnode, name, value, XattrMode::Either, false).await
+        })
+        .await
+    }
+
+    pub async fn read(&self, offset: u64, len: usize) -> Result<Vec<u8>> {
+        let (thread, inode, fh) = self.begin();
+        if !self.has_direct_io() {
+            thread.stat(inode, Some(fh)).await?;
+        }
+        self.send(offset, len).await
+    }
+
+    /// `sendfile`, which goes by the size that the kernel has.
+    pub async fn send(&self, offset: u64, len: usize) -> Result<Vec<u8>> {
+        if self.has_direct_io() {
+            return self.read_directly(offset, len).await;
+        }
+        let ((thread, inode, _), end, mut bytes) = (self.begin(), offset + len as u64, Vec::new());
+        for (index, part) in parts_of(offset..end) {
+            let in_file = || inode.size().saturating_sub(index * PAGE_BYTES).clamp(part.start, part.end);
+            if in_file() == part.start {
+                break;
+            }
+            let page = thread.page(&self.opened, index, end.div_ceil(PAGE_BYTES)).await?;
+            if bytes.is_empty() || in_file() < PAGE_BYTES {
+                thread.may_be_preempted().await;
+            }
+            bytes.extend_from_slice(&page.bytes(part.start..in_file()));
+            if in_file() < part.end {
+                break;
+            }
+        }
+        Ok(bytes)
+    }
+
+    async fn read_directly(&self, offset: u64, len: usize) -> Result<Vec<u8>> {
+        let ((thread, inode, fh), mut bytes) = (self.begin(), Vec::new());
+        if thread.linux.settings.is_recent {
+            thread.write_back(inode, offset..offset + len as u64).await;
+        }
+        loop {
+            let (at, asked) = (offset + bytes.len() as u64, REQUEST_BYTES_MAX.min(len - bytes.len()));
+            let read = thread.ask(async |vfs, origin| {
+                vfs.read(origin, inode.vnode, fh, at, asked, ReadInto::Buffer).await
+            });
+            let part = read.await?;
+            part.pieces().iter().for_each(|piece| bytes.extend_from_slice(piece));
+            if part.len() < asked || bytes.len() == len {
+                return Ok(bytes);
+            }
+        }
+    }
+
+    /// A page fault, unless the page is mapped.
+    async fn map(
+        &self,
+        thread: &Thread,
+        index: u64,
+        to_store: bool,
+    ) -> std::result::Result<Rc<Page>, BusError> {
+        let Opened { inode, .. } = &*self.opened;
+        if !self.is_mapped.replace(true) && self.has_direct_io() {
+            thread.drop_pages(inode, WHOLE_FILE).await;
+        }
+        let is_usable = |page: &Rc<Page>| page.is_mapped.get() && (page.is_dirty.get() || !to_store);
+        let is_past_end = || index * PAGE_BYTES >= inode.size();
+        loop {
+            if let Some(page) = inode.pages.get(index).filter(is_usable) {
+                return Ok(page);
+            } else if is_past_end() {
+                return Err(BusError);
+            }
+            let page = thread.page(&self.opened, index, index + 1).await.map_err(|_| BusError)?;
+            if inode.pages.has(index, &page)
+                && Rc::ptr_eq(&inode.pages.lock(index).await.0, &page)
+                && !is_past_end()
+            {
+                page.is_mapped.set(true);
+                page.is_dirty.update(|is_dirty| is_dirty || to_store);
+            }
+        }
+    }
+
+    /// Reads through the mapping.
+    pub async fn load(&self, offset: u64, len: usize) -> std::result::Result<Vec<u8>, BusError> {
+        let ((thread, ..), mut bytes) = (self.begin(), Vec::new());
+        for (index, part) in parts_of(offset..offset + len as u64) {
+            bytes.extend_from_slice(&self.map(&thread, index, false).await?.bytes(part));
+        }
+        Ok(bytes)
+    }
+
+    /// Writes through the mapping.
+    pub async fn store(&self, offset: u64, mut data: &[u8]) -> std::result::Result<(), BusError> {
+        let ((thread, inode, _), this) = (self.begin(), Rc::downgrade(&self.opened));
+        inode.pages.mappers.borrow_mut().retain(|it| it.strong_count() > 0 && !it.ptr_eq(&this));
+        inode.pages.mappers.borrow_mut().push(this);
+        for (index, part) in parts_of(offset..offset + data.len() as u64) {
+            let piece = data.split_off(..(part.end - part.start) as usize).expect("the parts add up");
+            self.map(&thread, index, true).await?.put(part.start, piece);
+        }
+        Ok(())
+    }
+
+    /// `offset` is ignored if the file was opened to append.
+    pub async fn write(&self, offset: u64, data: impl Into<Bytes>) -> Result<()> {
+        let ((thread, inode, fh), OpenFlags { append, sync, .. }) = (self.begin(), self.opened.flags);
+        let flags = WriteFlags { direct: self.has_direct_io(), append, sync, clears_set_ids: false };
+        let locked = inode.lock.exclusive().await;
+        let (mut at, mut data) = (if append { inode.size() } else { offset }, data.into());
+        let end = at + data.len() as u64;
+        let resizing = inode.resize_if(!flags.direct && end > inode.size());
+        if flags.direct && thread.linux.settings.is_recent {
+            thread.write_back(inode, at..end).await;
+            thread.drop_pages(inode, at..end).await;
+        }
+        while !data.is_empty() {
+            let len = data.len().min(REQUEST_BYTES_MAX);
+            at += match flags.direct {
+                true => {
+                    let piece = data.split_to(len);
+                    thread
+                        .ask(async |vfs, origin| vfs.write(origin, inode.vnode, fh, at, piece, flags).await)
+                        .await?;
+                    len as u64
+                }
+                false => self.write_through(&thread, at..at + len as u64, &mut data, flags).await?,
+            };
+        }
+        thread.linux.note_written(inode, end);
+        drop((resizing, locked));
+        if sync && !flags.direct { self.fsync().await } else { Ok(()) }
+    }
+
+    /// Copies the start of `data` into the pages, and sends it. The request ends at the first page that is then still
+    /// not filled, which stays locked. Returns its length.
+    async fn write_through(
+        &self,
+        thread: &Thread,
+        bytes: Range<u64>,
+        data: &mut Bytes,
+        flags: WriteFlags,
+    ) -> Result<u64> {
+        let (inode, fh, at) = (&self.opened.inode, self.opened.reply.fh, bytes.start);
+        let (mut len, mut pages, mut _last_locked) = (0, Vec::new(), None);
+        for (index, part) in parts_of(bytes) {
+            let (locked, count) = (inode.pages.lock(index).await, (part.end - part.start) as usize);
+            locked.0.put(part.start, &data[len..][..count]);
+            locked.0.is_filled.update(|is_filled| is_filled || part == (0..PAGE_BYTES));
+            pages.push(locked.0.clone());
+            len += count;
+            if !locked.0.is_filled.get() {
+                _last_locked = Some(locked);
+                break;
+            }
+        }
+        let piece = data.split_to(len);
+        let written =
+            thread.ask(async |vfs, origin| vfs.write(origin, inode.vnode, fh, at, piece, flags).await).await;
+        written.inspect_err(|_| pages.iter().for_each(|page| page.is_filled.set(false)))?;
+        Ok(len as u64)
+    }
+
+    pub async fn allocate(&self, bytes: Range<u64>, mode: AllocateMode) -> Result<()> {
+        let (thread, inode, fh) = self.begin();
+        let _locked = inode.lock.exclusive().await;
+        if mode.zero {
+            thread.write_back(inode, bytes.clone()).await;
+        }
+        let _resizing = inode.resize_if(!mode.keep_size);
+        thread
+            .ask(async |vfs, origin| vfs.fallocate(origin, inode.vnode, fh, bytes.clone(), mode).await)
+            .await?;
+        if !mode.keep_size {
+            thread.linux.note_written(inode, bytes.end);
+        }
+        if mode.zero {
+            thread.clear_pages(inode, bytes).await;
+        }
+        inode.is_partly_expired.set(true);
+        Ok(())
+    }
+
+    /// `lseek` to the end.
+    pub async fn end(&self) -> Result<u64> {
+        let (thread, inode, fh) = self.begin();
+        let _locked = inode.lock.exclusive().await;
+        thread.stat(inode, Some(fh)).await.map(|_| inode.size())
+    }
+
+    pub async fn seek(&self, offset: u64, to: Seek) -> Result<u64> {
+        let _locked = self.opened.inode.lock.exclusive().await;
+        self.ask(async |vfs, origin, _, fh| vfs.lseek(origin, fh, offset, to).await).await
+    }
+
+    /// Each descriptor owns its own locks.
+    fn lock_owner(&self, family: LockFamily) -> LockOwner {
+        LockOwner { family, id: self.opened.reply.fh.0 }
+    }
+
+    pub async fn lock(
+        &self,
+        family: LockFamily,
+        range: Range<u64>,
+        exclusive: bool,
+        wait: bool,
+    ) -> Result<()> {
+        let lock = Lock { owner: self.lock_owner(family), range, exclusive, pid: 1 };
+        self.ask(async |vfs, origin, _, fh| match wait {
+            true => vfs.lock(origin, fh, lock, pending()).await,
+            false => vfs.try_lock(origin, fh, lock).await,
+        })
+        .await
+    }
+
+    pub async fn unlock(&self, family: LockFamily, range: Range<u64>) -> Result<()> {
+        self.ask(async |vfs, origin, _, fh| vfs.unlock(origin, fh, self.lock_owner(family), range).await)
+            .await
+    }
+
+    pub async fn fsync(&self) -> Result<()> {
+        let (thread, inode, fh) = self.begin();
+        thread.fsync(inode, fh).await
+    }
+
+    pub async fn close(mut self) -> Result<()> {
+        self.is_closed = true;
+        let (thread, inode, fh) = self.begin();
+        thread.write_back(inode, WHOLE_FILE).await;
+        drop(inode.lock.exclusive().await);
+        inode.pages.error.take().map_or(Ok(()), Err)?;
+        thread.ask(async |vfs, origin| vfs.flush(origin, inode.vnode, fh, fh.0).await).await
+    }
+}

@@ -1,0 +1,284 @@
+//! The page cache of one inode.
+//!
+//! A page is locked while it is filled or written through, and dropping it waits for that. A thread that has taken a page
+//! keeps it even if it is dropped.
+
+use std::cell::{Cell, RefCell};
+use std::collections::BTreeMap;
+use std::ops::Range;
+use std::rc::{Rc, Weak};
+
+use larkfs_base::Bytes;
+use larkfs_host::{Permit, Signal};
+use larkfs_vfs::{Error, Fh, ReadInto, Result};
+
+use crate::files::Opened;
+use crate::inodes::{Inode, RwLock};
+use crate::linux::Thread;
+
+pub(crate) const PAGE_BYTES: u64 = 4096;
+const READ_AHEAD_PAGES: u64 = 8;
+pub(crate) const REQUEST_PAGES_MAX: u64 = 256;
+static ZEROES: [u8; PAGE_BYTES as usize] = [0; _];
+
+#[derive(Default)]
+pub(crate) struct Page {
+    bytes: RefCell<Bytes>,
+    pub is_filled: Cell<bool>,
+    pub is_dirty: Cell<bool>,
+    pub is_mapped: Cell<bool>,
+    is_locked: Cell<bool>,
+    is_being_written: Cell<bool>,
+    changed: Signal,
+}
+
+/// Unlocks its page when it is dropped.
+pub(crate) struct Locked(pub Rc<Page>);
+
+impl Drop for Locked {
+    fn drop(&mut self) {
+        self.0.is_locked.set(false);
+        self.0.changed.notify();
+    }
+}
+
+impl Page {
+    pub fn bytes(&self, part: Range<u64>) -> Bytes {
+        self.bytes.borrow().slice(part.start as usize..part.end as usize)
+    }
+
+    pub fn put(&self, at: u64, data: &[u8]) {
+        let mut bytes = self.bytes.borrow().to_vec();
+        bytes[at as usize..][..data.len()].copy_from_slice(data);
+        self.bytes.replace(bytes.into());
+    }
+
+    fn clear(&self, part: Range<u64>) {
+        self.put(part.start, &ZEROES[..(part.end - part.start) as usize]);
+    }
+
+    fn try_lock(self: &Rc<Self>) -> Option<Locked> {
+        (!self.is_locked.replace(true)).then(|| Locked(self.clone()))
+    }
+
+    /// Also waits for its write-back.
+    async fn lock(self: &Rc<Self>) -> Locked {
+        let locked = self.changed.wait_for(|| self.try_lock()).await;
+        self.written().await;
+        locked
+    }
+
+    async fn written(&self) {
+        self.changed.wait_until(|| !self.is_being_written.get()).await
+    }
+}
+
+#[derive(Default)]
+pub(crate) struct PageCache {
+    pages: RefCell<BTreeMap<u64, Rc<Page>>>,
+    /// Each write-back shares it.
+    writing_back: RwLock,
+    /// The handles with a shared mapping that may be stored to.
+    pub mappers: RefCell<Vec<Weak<Opened>>>,
+    /// Of a write-back, until it is reported.
+    pub error: Cell<Option<Error>>,
+}
+
+impl PageCache {
+    pub fn get(&self, index: u64) -> Option<Rc<Page>> {
+        self.pages.borrow().get(&index).cloned()
+    }
+
+    fn get_or_add(&self, index: u64) -> Rc<Page> {
+        let blank = || Rc::new(Page { bytes: Bytes::from_static(&ZEROES).into(), ..Page::default() });
+        self.pages.borrow_mut().entry(index).or_insert_with(blank).clone()
+    }
+
+    pub fn has(&self, index: u64, page: &Rc<Page>) -> bool {
+        self.get(index).is_some_and(|it| Rc::ptr_eq(&it, page))
+    }
+
+    /// Adds the page if it is absent.
+    pub async fn lock(&self, index: u64) -> Locked {
+        loop {
+            let locked = self.get_or_add(index).lock().await;
+            if self.has(index, &locked.0) {
+                return locked;
+            }
+        }
+    }
+
+    /// Locks the first page of the range, and shortens that to what follows.
+    async fn lock_next(&self, indices: &mut Range<u64>) -> Option<(u64, Locked)> {
+        loop {
+            let (index, page) =
+                self.pages.borrow().range(indices.clone()).next().map(|(&at, it)| (at, it.clone()))?;
+            indices.start = index + 1;
+            let locked = page.lock().await;
+            if self.has(index, &page) {
+                return Some((index, locked));
+            }
+        }
+    }
+
+    /// Removes the pages that nobody uses, and waits for none.
+    pub fn evict_from(&self, first: u64) {
+        self.pages.borrow_mut().retain(|&index, page| {
+            index < first || Rc::strong_count(page) > 1 || page.is_mapped.get() || page.is_dirty.get()
+        });
+    }
+
+    /// Waits for the write-backs that are under way. No more are sent until the result is dropped.
+    pub async fn stop_write_back(&self) -> Permit {
+        self.writing_back.exclusive().await
+    }
+}
+
+fn indices(bytes: &Range<u64>) -> Range<u64> {
+    bytes.start / PAGE_BYTES..bytes.end.div_ceil(PAGE_BYTES)
+}
+
+impl Thread {
+    /// Returns a page that has been filled. The caller is going to want those before `wanted_to` as well.
+    pub async fn page(&self, file: &Rc<Opened>, index: u64, wanted_to: u64) -> Result<Rc<Page>> {
+        let cache = &file.inode.pages;
+        match cache.get(index) {
+            Some(page) if page.is_filled.get() => return Ok(page),
+            Some(_) => {}
+            None => self.read_ahead(file, index..wanted_to.max(index + READ_AHEAD_PAGES)),
+        }
+        let locked = cache.lock(index).await;
+        let page = locked.0.clone();
+        if !page.is_filled.get() {
+            self.fill(file, index, vec![locked]).await?;
+        }
+        Ok(page)
+    }
+
+    fn read_ahead(&self, file: &Rc<Opened>, Range { start, end }: Range<u64>) {
+        let cache = &file.inode.pages;
+        let end = end.min(start + REQUEST_PAGES_MAX).min(file.inode.size().div_ceil(PAGE_BYTES));
+        let absent = (start..end).take_while(|&index| cache.get(index).is_none());
+        let (pages, file) =
+            (Vec::from_iter(absent.filter_map(|it| cache.get_or_add(it).try_lock())), file.clone());
+        if !pages.is_empty() {
+            self.in_background(async move |thread| _ = thread.fill(&file, start, pages).await);
+        }
+    }
+
+    async fn fill(&self, file: &Opened, first: u64, pages: Vec<Locked>) -> Result<()> {
+        let (inode, offset, len) = (&file.inode, first * PAGE_BYTES, pages.len() * ZEROES.len());
+        let asked_at = self.linux.attr_version.get();
+        let read = self.ask(async |vfs, origin| {
+            vfs.read(origin, inode.vnode, file.reply.fh, offset, len, ReadInto::Pages).await
+        });
+        let mut bytes = read.await?.to_bytes();
+        // A short answer is taken for the end of the file.
+        let end = offset + bytes.len() as u64;
+        if bytes.len() < len
+            && end < inode.size()
+            && asked_at >= inode.version.get()
+            && !inode.is_resizing.get()
+        {
+            self.linux.void_answers(inode);
+            inode.set_size(end);
+        }
+        for Locked(page) in &pages {
+            let part = bytes.split_to(bytes.len().min(ZEROES.len()));
+            let padding = &ZEROES[part.len()..];
+            page.bytes.replace(if padding.is_empty() { part } else { [&part, padding].concat().into() });
+            page.is_filled.set(true);
+        }
+        Ok(())
+    }
+
+    /// Writes back and removes each page in turn.
+    pub async fn drop_pages(&self, inode: &Rc<Inode>, bytes: Range<u64>) {
+        let mut rest = indices(&bytes);
+        inode.pages.pages.borrow().range(rest.clone()).for_each(|(_, page)| page.is_mapped.set(false));
+        while let Some((index, locked)) = inode.pages.lock_next(&mut rest).await {
+            self.write_page(inode, index, &locked);
+            locked.0.written().await;
+            inode.pages.pages.borrow_mut().remove(&index);
+        }
+    }
+
+    /// Removes the pages past the end, with their stores, and clears the rest of the last one.
+    pub async fn cut_pages(&self, inode: &Inode, size: u64) {
+        self.clear_pages(inode, size..u64::MAX).await
+    }
+
+    pub async fn clear_pages(&self, inode: &Inode, bytes: Range<u64>) {
+        let mut rest = indices(&bytes);
+        while let Some((index, locked)) = inode.pages.lock_next(&mut rest).await {
+            let start = index * PAGE_BYTES;
+            match bytes.start.saturating_sub(start)..(bytes.end - start).min(PAGE_BYTES) {
+                Range { start: 0, end: PAGE_BYTES } => drop(inode.pages.pages.borrow_mut().remove(&index)),
+                part => locked.0.clear(part),
+            }
+        }
+    }
+
+    /// Writes back the dirty pages, and waits for that.
+    pub async fn write_back(&self, inode: &Rc<Inode>, bytes: Range<u64>) {
+        self.begin_write_back(inode, bytes).await.await
+    }
+
+    pub async fn fsync(&self, inode: &Rc<Inode>, fh: Fh) -> Result<()> {
+        let _locked = inode.lock.exclusive().await;
+        self.write_back(inode, 0..u64::MAX).await;
+        inode.pages.error.take().map_or(Ok(()), Err)?;
+        self.ask(async |vfs, origin| vfs.fsync(origin, inode.vnode, fh).await).await
+    }
+
+    /// Queues the write-backs, and returns their end.
+    pub async fn begin_write_back(
+        &self,
+        inode: &Rc<Inode>,
+        bytes: Range<u64>,
+    ) -> impl Future<Output = ()> + use<> {
+        let is_due = |page: &Page| page.is_dirty.get() || page.is_being_written.get();
+        let due: Vec<_> = {
+            let pages = inode.pages.pages.borrow();
+            pages
+                .range(indices(&bytes))
+                .filter(|(_, it)| is_due(it))
+                .map(|(&at, it)| (at, it.clone()))
+                .collect()
+        };
+        for (index, page) in &due {
+            let locked = page.lock().await;
+            if inode.pages.has(*index, page) {
+                self.write_page(inode, *index, &locked);
+            }
+        }
+        async {
+            for (_, page) in due {
+                page.written().await;
+            }
+        }
+    }
+
+    fn write_page(&self, inode: &Rc<Inode>, index: u64, Locked(page): &Locked) {
+        if !page.is_dirty.replace(false) {
+            return;
+        }
+        let file =
+            inode.pages.mappers.borrow().iter().find_map(Weak::upgrade).expect("a dirty page is mapped");
+        page.is_being_written.set(true);
+        let (page, offset) = (page.clone(), index * PAGE_BYTES);
+        self.in_background(async move |thread| {
+            let (inode, fh) = (&file.inode, file.reply.fh);
+            let _under_way = inode.pages.writing_back.shared().await;
+            let data = page.bytes(0..inode.size().saturating_sub(offset).min(PAGE_BYTES));
+            if !data.is_empty()
+                && let Err(error) =
+                    thread.send(async |vfs, _| vfs.write_back(inode.vnode, fh, offset, data).await).await
+            {
+                inode.pages.error.set(Some(error));
+            }
+            page.is_being_written.set(false);
+            page.changed.notify();
+        });
+    }
+}

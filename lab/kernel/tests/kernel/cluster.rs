@@ -1,0 +1,93 @@
+//! A simulated cluster, and calls on it that run the world until they return.
+
+use std::rc::Rc;
+use std::time::Duration;
+
+use larkfs_base::MIB;
+use larkfs_kernel::{File, Linux, Program};
+use larkfs_node::{Config, Entry, Node, Settings, Verdict};
+use larkfs_vfs::{AccessMode, OpenFlags};
+use larkfs_world::{Computer, World};
+
+/// Long enough for the council to end the lease of a node that it cannot hear.
+pub const LEASE_ENDS: Duration = Duration::from_secs(6);
+
+pub struct Workstation {
+    pub computer: Computer,
+    pub linux: Rc<Linux>,
+    node: Node,
+}
+
+/// Five workstations with Linux 5.14, whose threads are never preempted.
+pub fn cluster() -> (World, [Workstation; 5]) {
+    cluster_with(larkfs_kernel::Settings::default())
+}
+
+pub fn cluster_with(kernel: larkfs_kernel::Settings) -> (World, [Workstation; 5]) {
+    let world = World::new(kernel.seed);
+    let computers = world.add_computers(5);
+    let stations = std::array::from_fn(|index| {
+        let entry = if index == 0 { Entry::New } else { Entry::Join(vec![computers[0].address()]) };
+        let config = Config::new(Settings::new(entry, format!("ws{index}"), 1 << 30), 16 * MIB);
+        let (computer, rpc) = (computers[index].clone(), computers[index].rpc());
+        let kernel = larkfs_kernel::Settings { seed: world.random().u64(..), ..kernel };
+        let (node, linux) = computer.run(async move { Linux::start(&rpc, config, kernel).await.unwrap() });
+        Workstation { computer, linux, node }
+    });
+    let (node, host) = (stations[0].node.clone(), computers[0].host());
+    computers[0].run(async move {
+        while node.status().await.health != Verdict::Ok {
+            host.sleep(Duration::from_millis(200)).await;
+        }
+    });
+    world.run_for(Duration::from_secs(1));
+    (world, stations)
+}
+
+pub fn flags(access: AccessMode) -> OpenFlags {
+    OpenFlags { access, ..OpenFlags::default() }
+}
+
+impl Workstation {
+    #[track_caller]
+    pub fn run<T: 'static>(&self, calls: impl AsyncFnOnce(Program) -> T + 'static) -> T {
+        self.run_as(0, calls)
+    }
+
+    #[track_caller]
+    pub fn run_as<T: 'static>(&self, uid: u32, calls: impl AsyncFnOnce(Program) -> T + 'static) -> T {
+        let program = self.linux.program(uid);
+        self.computer.run(async move { calls(program).await })
+    }
+
+    #[track_caller]
+    pub fn on<T: 'static>(&self, file: &Rc<File>, calls: impl AsyncFnOnce(&File) -> T + 'static) -> T {
+        let file = file.clone();
+        self.computer.run(async move { calls(&file).await })
+    }
+
+    pub fn open(&self, path: &'static str) -> Rc<File> {
+        Rc::new(self.run(async move |it| it.open(path, OpenFlags::default()).await.unwrap()))
+    }
+
+    /// Makes the file, or empties it, and writes it.
+    pub fn save(&self, path: &'static str, bytes: impl Into<Vec<u8>>) {
+        self.write(path, OpenFlags { truncate: true, ..flags(AccessMode::WriteOnly) }, bytes.into())
+    }
+
+    pub fn overwrite(&self, path: &'static str, bytes: impl Into<Vec<u8>>) {
+        self.write(path, flags(AccessMode::WriteOnly), bytes.into())
+    }
+
+    pub fn append(&self, path: &'static str, bytes: impl Into<Vec<u8>>) {
+        self.write(path, OpenFlags { append: true, ..flags(AccessMode::WriteOnly) }, bytes.into())
+    }
+
+    fn write(&self, path: &'static str, flags: OpenFlags, bytes: Vec<u8>) {
+        self.run(async move |it| {
+            let file = it.create(path, flags).await.unwrap();
+            file.write(0, bytes).await.unwrap();
+            file.close().await.unwrap();
+        })
+    }
+}

@@ -1,0 +1,55 @@
+//! Mappings and `sendfile` ask nothing, and must see other machines' changes all the same.
+
+use larkfs_kernel::BusError;
+
+use crate::cluster::cluster;
+
+#[test]
+fn a_mapping_shows_a_save_as_soon_as_that_has_returned() {
+    let (_world, [writer, reader, ..]) = cluster();
+    writer.save("scene", "first");
+    let file = reader.open("scene");
+    assert_eq!(reader.on(&file, async |it| it.load(0, 5).await).unwrap(), b"first");
+    writer.overwrite("scene", "later");
+    assert_eq!(reader.on(&file, async |it| it.load(0, 5).await).unwrap(), b"later");
+}
+
+#[test]
+fn a_copy_goes_on_past_the_old_end() {
+    let (_world, [writer, reader, ..]) = cluster();
+    writer.save("log", "one ");
+    let file = reader.open("log");
+    assert_eq!(reader.on(&file, async |it| it.send(0, 100).await).unwrap(), b"one ");
+    for (end, record) in [(4, "two "), (8, "three")] {
+        writer.append("log", record);
+        assert_eq!(reader.on(&file, async move |it| it.send(end, 100).await).unwrap(), record.as_bytes());
+    }
+}
+
+#[test]
+fn a_mapping_ends_where_another_machine_has_cut_its_file() {
+    let (_world, [writer, reader, ..]) = cluster();
+    writer.save("cache", vec![1; 10_000]);
+    let file = reader.open("cache");
+    reader.on(&file, async |it| it.load(0, 10_000).await).unwrap();
+    writer.save("cache", [2; 3]);
+    assert_eq!(reader.on(&file, async |it| it.load(9000, 1).await), Err(BusError));
+    assert_eq!(reader.on(&file, async |it| it.send(0, 10_000).await).unwrap(), [2; 3]);
+}
+
+#[test]
+fn the_pages_of_a_closed_file_are_kept_only_if_it_has_not_changed() {
+    let (_world, [writer, reader, ..]) = cluster();
+    let read = || {
+        let before = reader.computer.host().meters().count("client_read_bytes");
+        let bytes = reader.run(async |it| {
+            let file = it.open("texture", Default::default()).await.unwrap();
+            (file.load(0, 5).await.unwrap(), file.close().await.unwrap()).0
+        });
+        (bytes, reader.computer.host().meters().count("client_read_bytes") - before)
+    };
+    writer.save("texture", "first");
+    assert_eq!([read(), read()], [(b"first".to_vec(), 5), (b"first".to_vec(), 0)]);
+    writer.overwrite("texture", "later");
+    assert_eq!(read(), (b"later".to_vec(), 5));
+}
