@@ -10,7 +10,7 @@ use futures::channel::oneshot;
 use larkfs_base::Instant;
 use larkfs_fs::{Attr, Caller, Capability, Name};
 use larkfs_vfs::{
-    Abilities, AttrChange, ErrandId, Finished, Kernel, KernelCopy, Origin, Protections, SystemCall, Vnode,
+    Abilities, AttrChange, ErrandId, Fh, Finished, Kernel, KernelCopy, Origin, Protections, SystemCall, Vnode,
 };
 
 use crate::inodes::Inode;
@@ -145,6 +145,23 @@ impl Kernel for Linux {
         self.run_on(errand, dir, async move |thread, dir| {
             thread.walk(dir, &path, Trust::Timeouts).await.is_ok()
         })
+    }
+
+    fn fsync(&self, vnode: Vnode) -> Finished {
+        self.run_on_open(vnode, async |thread, inode| _ = thread.fsync(inode, Fh::OF_ERRANDS).await)
+    }
+
+    fn write_pages(&self, vnode: Vnode, waits: bool) -> Finished {
+        self.run_on_open(vnode, async move |thread, inode| {
+            let written = thread.begin_write_back(inode, 0..u64::MAX).await;
+            if waits && thread.linux.settings.is_recent {
+                written.await;
+            }
+        })
+    }
+
+    fn catch_up(&self) -> Finished {
+        self.run(ErrandId::OTHER, async |thread| thread.ask(async |_, _| ()).await)
     }
 
     fn hurry(&self, _: Vec<u32>) -> Finished {
