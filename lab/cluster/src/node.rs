@@ -190,7 +190,8 @@ impl Node<'_> {
 
     /// With no seeds, founds the cluster.
     pub(crate) fn spawn(&self, seeds: &[Node]) -> Result<()> {
-        for dir in [self.data_dir(), self.mount()] {
+        // A mount whose node has crashed would keep even this call waiting.
+        for dir in [self.data_dir()].into_iter().chain((!self.is_mounted()).then(|| self.mount())) {
             fs::create_dir_all(&dir).at(&dir)?;
         }
         let log = File::options().create(true).append(true).open(self.log_file()).at(&self.dir())?;

@@ -16,6 +16,7 @@
 mod errands;
 mod files;
 mod inodes;
+mod keeper;
 mod linux;
 mod names;
 mod pages;

@@ -71,7 +71,9 @@ impl Linux {
         });
         linux.inodes.borrow_mut().insert(Vnode::ROOT, Rc::downgrade(&linux.root));
         let node = Node::start_fs(rpc, config, |view, log, cache| {
-            let vfs = Vfs::start(view, linux.clone(), None, |kernel| Client::start(view, log, cache, kernel));
+            let vfs = Vfs::start(view, linux.clone(), Rc::new(crate::keeper::IdleKeeper), |kernel| {
+                Client::start(view, log, cache, kernel)
+            });
             linux.vfs.get_or_init(|| Rc::downgrade(&vfs));
             vfs.client().clone()
         });

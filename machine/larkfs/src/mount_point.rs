@@ -9,12 +9,9 @@ use std::io;
 use std::path::{self, Path, PathBuf};
 
 use anyhow::{Context, Result, ensure};
-use larkfs_mount::table::{self, Entry};
+use larkfs_mount::table::{self, COVER_NAME, Entry};
 use rustix::fs::{IFlags, StatVfsMountFlags};
 use rustix::mount::{MountFlags, UnmountFlags};
-
-/// What the mount table shows as the source of a cover.
-const COVER_NAME: &str = "larkfs-is-not-mounted";
 
 /// The command's options.
 #[derive(clap::Args)]
@@ -40,7 +37,7 @@ impl Protect {
         let (shown, is_mounted) = (dir.display(), top.as_ref().is_some_and(Entry::is_larkfs));
         if self.undo {
             ensure!(!is_mounted, "larkfs is mounted on {shown}: stop the node first");
-            let is_covered = top.is_some_and(|mount| mount.source == Path::new(COVER_NAME));
+            let is_covered = top.is_some_and(|mount| mount.is_cover());
             release(&dir, is_covered).with_context(|| format!("cannot make {shown} an ordinary directory"))
         } else if is_mounted {
             Ok(())

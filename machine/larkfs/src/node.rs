@@ -47,7 +47,7 @@ const CHORE_INTERVAL: Duration = Duration::from_secs(5);
 struct Parts {
     rpc: Rpc,
     bridge: Bridge,
-    new_mount: Option<larkfs_mount::Logic>,
+    new_mount: Option<Rc<larkfs_mount::Logic>>,
     /// Set once the node has joined.
     node: OnceCell<Node>,
 }
@@ -56,7 +56,7 @@ pub fn run(options: NodeOptions) -> Result<()> {
     prepare_process();
     larkfs_stripe::self_test()?;
     let readiness = Readiness::start(options.boot_wait)?;
-    let Site { disk, network, threads, address, mut address_watch, http, listener, config } =
+    let Site { new_mount, disk, network, threads, address, mut address_watch, http, listener, config } =
         Site::claim(&options)?;
     let (mut inbox, post) = Inbox::new(listener)?;
 
@@ -68,8 +68,6 @@ pub fn run(options: NodeOptions) -> Result<()> {
     let restart = move || restarter.send(News::Restart);
     let baton = larkfs_runtime::start(disk.clone(), network.clone(), threads, address, restart)?;
     let takes_risk = options.risk_wrong_answers;
-    let new_mount =
-        options.new_mount.then(|| larkfs_mount::Mount::open(&options.mount, disk.path())).transpose()?;
     let bare_baton = baton.map(|_, _| ());
     let baton = baton.build(|rpc, host| {
         let (rpc, bridge) = (rpc.clone(), Bridge::new(host, takes_risk));
@@ -113,7 +111,7 @@ pub fn run(options: NodeOptions) -> Result<()> {
                 if let Some(new_mount) = &new_mount {
                     new_mount.serve(
                         &baton,
-                        |parts| parts.new_mount.as_ref().expect("it was made above"),
+                        |parts| parts.new_mount.as_deref().expect("it was made above"),
                         unmounted,
                     )?;
                 } else {
@@ -129,6 +127,7 @@ pub fn run(options: NodeOptions) -> Result<()> {
             News::Restart => return Err(begin_again()),
             News::Unmounted => {
                 mount = None;
+                new_mount.iter().for_each(larkfs_mount::Mount::expect_no_successor);
                 // The others rely on this node, and a supervisor starts only one again that has failed.
                 break Err(anyhow!(
                     "somebody has unmounted the file system; to stop a node, send it SIGTERM"
@@ -139,8 +138,10 @@ pub fn run(options: NodeOptions) -> Result<()> {
         }
     };
     mount.iter().for_each(Mount::unmount);
-    drop(new_mount);
-    outcome.and(stop(&baton, &mut inbox, post.clone()))
+    let stopped = stop(&baton, &mut inbox, post.clone());
+    // A supervisor starts only a node again that has failed.
+    new_mount.iter().filter(|_| outcome.is_ok()).for_each(larkfs_mount::Mount::expect_no_successor);
+    outcome.and(stopped)
 }
 
 /// Replaces this process by a new one with the same arguments, so that no supervisor is needed. To the mount, that is a
@@ -225,11 +226,17 @@ fn follow_seeds_until_joined(baton: &Baton<Rc<Parts>>, options: &NodeOptions) ->
 fn stop(baton: &Baton<Rc<Parts>>, inbox: &mut Inbox, post: Post) -> Result<()> {
     tracing::info!("stopping");
     baton.enter(|parts, host| {
-        let (node, clock) = (parts.node.get().cloned(), host.clone());
+        let (node, mount, clock) = (parts.node.get().cloned(), parts.new_mount.clone(), host.clone());
         host.spawn(async move {
             let is_clean = match node {
                 Some(node) => {
-                    let mut saved = pin!(node.save_all());
+                    let mut saved = pin!(async {
+                        let is_saved = node.save_all().await;
+                        let Some(mount) = mount else { return is_saved };
+                        // The pages must go before the lease does, and that brings in the last stores.
+                        mount.suspend().await;
+                        is_saved && node.save_all().await
+                    });
                     let is_saved = loop {
                         readiness::ask_for_more_time();
                         if let Ok(is_saved) = clock.timeout(REMINDER_INTERVAL, &mut saved).await {

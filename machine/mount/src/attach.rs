@@ -15,7 +15,7 @@ use rustix::net::{RecvAncillaryBuffer, RecvAncillaryMessage, RecvFlags};
 use rustix::process::geteuid;
 
 use crate::wire::abi::{self, InitIn, InitOut, feature};
-use crate::wire::{Device, Reply, WRITE_BYTES_MAX};
+use crate::wire::{Device, Reply, Request, WRITE_BYTES_MAX};
 use crate::{MountError, table};
 
 const HELPER: &str = "fusermount3";
@@ -117,11 +117,9 @@ fn run(mut helper: Command) -> io::Result<()> {
 
 /// Answers the kernel's first request, and returns the features that both sides have.
 fn negotiate(device: &Device) -> Result<u64, MountError> {
-    let mut request = loop {
-        if let Some(request) = device.receive(&mut Vec::new())? {
-            break request;
-        }
-    };
+    let mut buffer = Vec::new();
+    while !device.receive(&std::array::from_fn(|_| Default::default()), &mut buffer)? {}
+    let mut request = Request::take_from(&mut buffer)?;
     rustix::fs::fcntl_setfl(&device.0, rustix::fs::OFlags::NONBLOCK)?;
     let offer: InitIn = request.record()?;
     if request.header.opcode != abi::op::INIT || offer.minor < abi::VERSION_MINOR_MIN {

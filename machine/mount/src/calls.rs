@@ -11,26 +11,50 @@ use std::rc::Rc;
 
 use futures::FutureExt;
 use futures::future::LocalBoxFuture;
-use larkfs_vfs::{Origin, Vfs};
+use larkfs_vfs::{Fh, Origin, Vfs};
 use rustix::io::Errno;
 
 use crate::errno::Result;
+use crate::link::Link;
 use crate::linux::Errands;
 use crate::patience::Patience;
-use crate::wire::abi::{InHeader, op};
+use crate::wire::abi::{HandleIn, InHeader, op};
 use crate::wire::{Reply, Request};
 
 pub(crate) struct Calls {
     pub vfs: Rc<Vfs>,
     pub errands: Errands,
+    pub link: Rc<Link>,
 }
 
 impl Calls {
+    /// For a request that an earlier process may have carried out, in whole or in part.
+    pub fn call_again<'a>(
+        &'a self,
+        request: Request,
+        patience: &'a Patience,
+    ) -> LocalBoxFuture<'a, Result<Reply>> {
+        match request.peek() {
+            Some(HandleIn { fh }) if request.is_write_back() => self
+                .vfs
+                .lose_write_back(request.vnode(), Fh(fh))
+                .map(move |()| Ok(request.all_written()))
+                .boxed_local(),
+            _ if request.can_be_repeated() || request.header.opcode == op::FLUSH => {
+                self.call(request, patience)
+            }
+            _ => ready(Err(Errno::IO.into())).boxed_local(),
+        }
+    }
+
     /// Each kind is boxed by itself, so that the commonest need little memory.
     pub fn call<'a>(&'a self, request: Request, patience: &'a Patience) -> LocalBoxFuture<'a, Result<Reply>> {
         let InHeader { opcode, uid, gid, pid: thread, .. } = request.header;
         let origin = Origin { uid, gid, thread, errand: self.errands.errand_of(thread) };
         match opcode {
+            op::OPEN | op::CREATE | op::OPENDIR if !self.link.has_room() => {
+                ready(Err(Errno::NFILE.into())).boxed_local()
+            }
             op::LOOKUP => self.lookup(origin, request).boxed_local(),
             op::MKNOD | op::MKDIR | op::SYMLINK => self.make(origin, request).boxed_local(),
             op::LINK => self.link(origin, request).boxed_local(),

@@ -3,25 +3,33 @@
 //!
 //! | File | Mechanism |
 //! |---|---|
-//! | `mount`, `attach`, `table` | Mounting, and the kernel's list of mounts. |
+//! | `mount`, `mount_point`, `attach`, `needs`, `table` | Mounting, and the kernel's list of mounts. |
 //! | `wire`, `readers`, `server` | The way of a request from the kernel to a task, and of its reply back. |
 //! | `calls`, `errno` | Each kind of request, as a call of the rules. |
 //! | `patience` | When a waiting request is given up. |
 //! | `linux` | The system calls by which the rules change the kernel's caches. |
+//! | `keeper`, `link` | The process that acts for a silent or dead node, and the node's side of it. |
+//! | `connection`, `shared` | What those two share, and pass on to their successors. |
 
 mod attach;
 mod calls;
+mod connection;
 mod errno;
 mod error;
+mod keeper;
+mod link;
 mod linux;
 mod mount;
+mod mount_point;
 mod needs;
 mod patience;
 mod readers;
 mod server;
+mod shared;
 pub mod table;
 mod wire;
 
 pub use error::MountError;
+pub use keeper::keeper;
 pub use mount::{Logic, Mount};
 pub use needs::check_needs;

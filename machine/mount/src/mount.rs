@@ -1,52 +1,122 @@
-//! Joining a node to the kernel.
+//! Joining a node to the kernel: from taking over or making the mount, to leaving it to the keeper.
+//!
+//! A node never unmounts. So its mount point is never a bare directory, which programs would take for an empty file system.
 
-use std::cell::OnceCell;
+use std::cell::{Cell, OnceCell};
 use std::path::{Path, PathBuf};
 use std::rc::Rc;
+use std::sync::Arc;
+use std::sync::atomic::AtomicBool;
+use std::sync::atomic::Ordering::SeqCst;
+use std::time::Duration;
+use std::{fs, io, thread};
 
 use larkfs_fs::Client;
 use larkfs_host::Host;
 use larkfs_map::View;
-use larkfs_runtime::Baton;
+use larkfs_runtime::{Baton, now};
 use larkfs_vfs::Vfs;
 use rustix::fs::CWD;
 use rustix::mount::{OpenTreeFlags, open_tree};
 
 use crate::attach::{attach, detach};
 use crate::calls::Calls;
+use crate::connection::Connection;
+use crate::link::{Link, keep_keeper};
 use crate::linux::Linux;
 use crate::server::Server;
-use crate::wire::Device;
+use crate::shared::{Holder, NEVER};
 use crate::wire::abi::feature;
-use crate::{MountError, readers, table};
+use crate::{MountError, mount_point, readers, table};
+
+/// In the data directory. It has the keeper's process id, the name of the connection, and the mount's device number.
+const KEEPER_FILE: &str = "keeper";
+/// A sweep that takes longer is waiting for a node.
+const SWEEP_TIME_MAX: Duration = Duration::from_secs(5);
+const SWEEP_LOOK_INTERVAL: Duration = Duration::from_millis(1);
+/// If nobody says that the machine has woken, programs go on once it has been awake for this many seconds.
+const AWAKE_SECONDS_MAX: u32 = 120;
 
 /// A mounted file system. Its calls wait until it is [served](Mount::serve).
-pub struct Mount {
+pub struct Mount(Arc<Mounted>);
+
+struct Mounted {
     dir: PathBuf,
-    device: Device,
-    features: u64,
+    data: PathBuf,
+    device_number: String,
+    connection: Arc<Connection>,
+    /// The data directory of any other node must stay empty, and its mount has never shown a file.
+    is_member: AtomicBool,
 }
 
 /// The mount's part of the node's logic.
 pub struct Logic {
+    host: Host,
+    connection: Arc<Connection>,
+    link: Rc<Link>,
     linux: Rc<Linux>,
     vfs: OnceCell<Rc<Vfs>>,
+    /// Counts the sleeps that have begun and ended.
+    sleeps: Cell<u64>,
 }
 
 impl Mount {
-    pub fn open(dir: &Path, data: &Path) -> Result<Mount, MountError> {
-        let dir = dir.canonicalize()?;
-        let (device, features) = attach(&dir, data)?;
-        Ok(Mount { dir, device, features })
+    /// Takes over the mount that an earlier process has left on `dir`, or makes one. Unless that process has just crashed,
+    /// calls fail if they have not been served `wait` from now.
+    pub fn open(dir: &Path, data: &Path, is_member: bool, wait: Duration) -> Result<Mount, MountError> {
+        let dir = mount_point::resolve(dir, data)?;
+        let connection = Arc::new(match take_over(&dir, data) {
+            Some(connection) => connection,
+            None => {
+                mount_point::clear(&dir, data)?;
+                let (device, features) = attach(&dir, data)?;
+                Connection::new(device, features)?
+            }
+        });
+        let shared = connection.shared;
+        shared.nodes.fetch_add(1, SeqCst);
+        shared.refusing_from.set(if shared.refusing_from.get() > now() { NEVER } else { now() + wait });
+        shared.set_deadline(now());
+        shared.slots.spool_orphans(|holder| matches!(holder, Holder::Node(_)));
+
+        let device_number = table::at(&dir)?.next().map(|mount| mount.device).unwrap_or_default();
+        let mount = Mount(Arc::new(Mounted {
+            dir,
+            data: data.into(),
+            device_number,
+            connection,
+            is_member: is_member.into(),
+        }));
+        let mounted = mount.0.clone();
+        keep_keeper(mounted.connection.clone(), move || mounted.note_keeper())?;
+        mount.0.note_keeper();
+        // Joining ends the earlier process's lease at once.
+        let give_up_at = now() + SWEEP_TIME_MAX;
+        while !shared.is_swept() && now() < give_up_at {
+            thread::sleep(SWEEP_LOOK_INTERVAL);
+        }
+        Ok(mount)
     }
 
-    pub fn logic(&self, host: &Host, baton: Baton<()>) -> Result<Logic, MountError> {
+    pub fn logic(&self, host: &Host, baton: Baton<()>) -> Result<Rc<Logic>, MountError> {
+        let Mounted { dir, connection, .. } = &*self.0;
         // A descriptor of the mount itself would make `umount` fail.
-        let root =
-            open_tree(CWD, &self.dir, OpenTreeFlags::OPEN_TREE_CLONE | OpenTreeFlags::OPEN_TREE_CLOEXEC);
-        let maps_direct_files = self.features & feature::DIRECT_IO_ALLOW_MMAP != 0;
-        let linux = Linux::new(host, baton, self.device.0.clone(), root.ok(), maps_direct_files)?;
-        Ok(Logic { linux: Rc::new(linux), vfs: OnceCell::new() })
+        let root = open_tree(CWD, dir, OpenTreeFlags::OPEN_TREE_CLONE | OpenTreeFlags::OPEN_TREE_CLOEXEC);
+        let maps_direct_files = connection.shared.features.load(SeqCst) & feature::DIRECT_IO_ALLOW_MMAP != 0;
+        Ok(Rc::new(Logic {
+            host: host.clone(),
+            connection: connection.clone(),
+            link: Rc::new(Link::new(connection.clone())),
+            linux: Rc::new(Linux::new(
+                host,
+                baton,
+                connection.device.0.clone(),
+                root.ok(),
+                maps_direct_files,
+            )?),
+            vfs: OnceCell::new(),
+            sleeps: Cell::new(0),
+        }))
     }
 
     /// `on_unmounted` is called when the mount has been removed, by whomever, and perhaps more than once.
@@ -56,24 +126,57 @@ impl Mount {
         logic: impl FnOnce(&T) -> &Logic + Send,
         on_unmounted: impl FnOnce() + Clone + Send + 'static,
     ) -> Result<(), MountError> {
+        let Mounted { connection, device_number, is_member, .. } = &*self.0;
+        if !is_member.swap(true, SeqCst) {
+            self.0.note_keeper();
+        }
+        connection.shared.refusing_from.set(NEVER);
         let server = baton.map(|state, host| {
-            let Logic { linux, vfs } = logic(state);
-            let vfs = vfs.get().expect("the node has started").clone();
-            Server::new(host, self.device.clone(), Calls { vfs, errands: linux.errands().clone() })
+            let Logic { link, linux, vfs, .. } = logic(state);
+            let (vfs, errands) = (vfs.get().expect("the node has started").clone(), linux.errands().clone());
+            Server::new(host, connection.clone(), Calls { vfs, errands, link: link.clone() })
         });
-        let device = table::at(&self.dir)?.next().map(|mount| mount.device);
-        table::watch(device.unwrap_or_default(), on_unmounted.clone())?;
-        Ok(readers::start(self.device.clone(), server, on_unmounted)?)
+        table::watch(device_number.clone(), on_unmounted.clone())?;
+        Ok(readers::start(connection.clone(), server, on_unmounted)?)
+    }
+
+    /// Once this process has ended, calls fail at once instead of waiting for the next.
+    pub fn expect_no_successor(&self) {
+        let shared = self.0.connection.shared;
+        shared.last_stopped.store(shared.nodes.load(SeqCst), SeqCst);
     }
 }
 
 impl Drop for Mount {
-    /// Files that are open work until this process ends.
     fn drop(&mut self) {
-        if table::at(&self.dir).is_ok_and(|mut mounts| mounts.next().is_some_and(|top| top.is_larkfs())) {
-            let _may_be_gone = detach(&self.dir);
+        if !self.0.is_member.load(SeqCst) {
+            self.expect_no_successor();
+            let _may_be_gone = detach(&self.0.dir);
         }
     }
+}
+
+impl Mounted {
+    fn note_keeper(&self) {
+        let write = |name| {
+            let (keeper, draft) = (self.connection.shared.keeper.load(SeqCst), self.data.join("keeper.new"));
+            fs::write(&draft, format!("{keeper} {name} {}\n", self.device_number))?;
+            fs::rename(draft, self.data.join(KEEPER_FILE))
+        };
+        if self.is_member.load(SeqCst)
+            && let Err(error) = self.connection.name().and_then(write)
+        {
+            tracing::warn!(%error, "cannot name the keeper in the data directory, so a restart may break open files");
+        }
+    }
+}
+
+fn take_over(dir: &Path, data: &Path) -> Option<Connection> {
+    let (note, top) = (fs::read_to_string(data.join(KEEPER_FILE)).ok()?, table::at(dir).ok()?.next()?);
+    let [_, name, device_number] = Vec::from_iter(note.split_whitespace())[..] else { return None };
+    let complain = |error: &io::Error| tracing::warn!(%error, "cannot take over the former mount, whose open files fail");
+    (top.is_larkfs() && top.source == data && top.device == device_number).then_some(())?;
+    Connection::ask_for(name).inspect_err(complain).ok()
 }
 
 impl Logic {
@@ -83,6 +186,45 @@ impl Logic {
         view: &View,
         start: impl FnOnce(Rc<dyn larkfs_fs::Kernel>) -> Client,
     ) -> Client {
-        self.vfs.get_or_init(|| Vfs::start(view, self.linux.clone(), None, start)).client().clone()
+        self.vfs
+            .get_or_init(|| Vfs::start(view, self.linux.clone(), self.link.clone(), start))
+            .client()
+            .clone()
+    }
+
+    /// Empties the kernel's caches, and holds further writes. It ends once the node has the stores that were in them.
+    pub async fn suspend(&self) {
+        let Some(vfs) = self.vfs.get() else { return };
+        vfs.set_suspended(true);
+        let swept = async {
+            while !self.connection.shared.is_swept() {
+                self.host.sleep(SWEEP_LOOK_INTERVAL).await;
+            }
+            larkfs_vfs::Kernel::catch_up(&*self.linux).await
+        };
+        if !self.connection.device.has_ended() && self.host.timeout(SWEEP_TIME_MAX, swept).await.is_err() {
+            tracing::warn!("the kernel has not yet dropped all of the mount's pages");
+        }
+    }
+
+    /// When a machine wakes, its programs run as soon as the keeper does, and would see pages that are hours old.
+    pub async fn prepare_for_sleep(self: Rc<Self>) {
+        self.sleeps.update(|count| count + 1);
+        let (logic, count) = (self.clone(), self.sleeps.get());
+        self.host.spawn(async move {
+            // The clock runs during the sleep, so the whole of that counts as one of these.
+            for _ in 0..AWAKE_SECONDS_MAX {
+                logic.host.sleep(Duration::from_secs(1)).await;
+            }
+            if logic.sleeps.get() == count {
+                logic.wake();
+            }
+        });
+        self.suspend().await
+    }
+
+    pub fn wake(&self) {
+        self.sleeps.update(|count| count + 1);
+        self.vfs.get().inspect(|vfs| vfs.set_suspended(false));
     }
 }

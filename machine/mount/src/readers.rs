@@ -7,16 +7,21 @@
 //! other closely, the reader watches for the next for a moment before it sleeps.
 
 use std::rc::Rc;
+use std::sync::atomic::Ordering::SeqCst;
 use std::sync::{Arc, Mutex, PoisonError};
 use std::time::{Duration, Instant};
-use std::{io, thread};
+use std::{io, mem, thread};
 
 use larkfs_runtime::Baton;
+use rustix::event::{PollFd, PollFlags, poll};
 use rustix::io::Errno;
 
-use crate::server::Server;
+use crate::connection::Connection;
+use crate::patience::is_forsaken;
+use crate::server::{Server, Taken};
+use crate::shared::{Holder, Slot};
+use crate::wire::Request;
 use crate::wire::abi::{ReadIn, op};
-use crate::wire::{Device, Request};
 
 const THREADS: usize = 4;
 const BULK_BYTES_MIN: u32 = 128 * 1024;
@@ -26,20 +31,30 @@ const LINGER_TIME: Duration = Duration::from_micros(100);
 /// it is only tried now and then.
 const MISSES_MAX: u32 = 3;
 const REQUESTS_PER_TRIAL: u32 = 16;
+/// A keeper that takes longer to spool one request is frozen.
+const COLLECTING_TIME_MAX: Duration = Duration::from_millis(250);
+const RETRY_PAUSE: Duration = Duration::from_micros(100);
 
 struct Reader {
-    device: Device,
+    connection: Arc<Connection>,
+    me: Holder,
+    /// For the next request.
+    slot: Option<&'static Slot>,
     buffer: Vec<u8>,
     misses: u32,
+    /// When the spool was last taken.
+    spoolings: u64,
 }
 
 /// `on_end` is called once the connection has ended, perhaps more than once.
 pub(crate) fn start(
-    device: Device,
+    connection: Arc<Connection>,
     server: Baton<Rc<Server>>,
     on_end: impl FnOnce() + Clone + Send + 'static,
 ) -> io::Result<()> {
-    let reader = Arc::new(Mutex::new(Reader { device, buffer: Vec::new(), misses: 0 }));
+    let me = Holder::Node(connection.shared.nodes.load(SeqCst));
+    let reader = Reader { connection, me, slot: None, buffer: Vec::new(), misses: 0, spoolings: 0 };
+    let reader = Arc::new(Mutex::new(reader));
     for _ in 0..THREADS {
         let (reader, server, on_end) = (reader.clone(), server.clone(), on_end.clone());
         thread::Builder::new().name("fuse".into()).spawn(move || {
@@ -57,11 +72,17 @@ fn serve(reader: &Mutex<Reader>, server: &Baton<Rc<Server>>) -> Errno {
     loop {
         let mut turn = reader.lock().unwrap_or_else(PoisonError::into_inner);
         loop {
-            match turn.next() {
-                Ok(request) if is_bulk(&request) => break server.leave(|server, _| server.receive(request)),
-                Ok(request) => server.post(|server, _| server.receive(request)),
+            let requests = match turn.next() {
+                Ok(requests) => requests,
                 Err(errno) => return errno,
+            };
+            let has_bulk = requests.iter().any(|taken| is_bulk(&taken.request));
+            let hand_over =
+                |server: &Rc<Server>, _: &_| requests.into_iter().for_each(|taken| server.receive(taken));
+            if has_bulk {
+                break server.leave(hand_over);
             }
+            server.post(hand_over);
         }
         drop(turn);
         server.enter(|_, _| ());
@@ -74,26 +95,93 @@ fn is_bulk(request: &Request) -> bool {
 }
 
 impl Reader {
-    fn next(&mut self) -> Result<Request, Errno> {
+    fn next(&mut self) -> Result<Vec<Taken>, Errno> {
         // A request that is there already says nothing of whether lingering pays.
-        if let Some(request) = self.device.receive(&mut self.buffer)? {
-            return Ok(request);
+        if let Some(requests) = self.take()? {
+            return Ok(requests);
         }
         let lingers = self.misses < MISSES_MAX || self.misses.is_multiple_of(REQUESTS_PER_TRIAL);
         let began = Instant::now();
         // It does not yield: a busy machine would keep the core for milliseconds.
         while lingers && began.elapsed() < LINGER_TIME {
-            if let Some(request) = self.device.receive(&mut self.buffer)? {
+            if let Some(requests) = self.take()? {
                 self.misses = 0;
-                return Ok(request);
+                return Ok(requests);
             }
         }
         self.misses = self.misses.wrapping_add(1);
         loop {
-            self.device.await_request();
-            if let Some(request) = self.device.receive(&mut self.buffer)? {
-                return Ok(request);
+            let Connection { device, nodes_bell, .. } = &*self.connection;
+            let mut events = [&*device.0, &nodes_bell.0].map(|it| PollFd::new(it, PollFlags::IN));
+            if poll(&mut events, None).is_ok() && !events[1].revents().is_empty() {
+                nodes_bell.silence();
+            }
+            if let Some(requests) = self.take()? {
+                return Ok(requests);
             }
         }
+    }
+
+    /// The spool, and one request from the kernel, in their order.
+    fn take(&mut self) -> Result<Option<Vec<Taken>>, Errno> {
+        let (slots, mut requests) = (&self.connection.shared.slots, Vec::new());
+        self.slot = self.slot.or_else(|| slots.claim(self.me));
+        match self.slot {
+            None => thread::sleep(RETRY_PAUSE),
+            Some(slot) if self.connection.device.receive(&slot.head, &mut self.buffer)? => {
+                self.slot = None;
+                requests.push(Taken {
+                    request: Request::take_from(&mut self.buffer)?,
+                    slot,
+                    is_orphan: false,
+                });
+                self.await_keepers_request();
+            }
+            Some(_) => {}
+        }
+        if mem::replace(&mut self.spoolings, slots.spoolings.load(SeqCst)) != self.spoolings {
+            let mut spool = Vec::from_iter(slots.take_spool(self.me).filter_map(|slot| self.adopt(slot)));
+            spool.sort_by_key(|taken| (taken.slot.sequence(), taken.request.header.unique));
+            // If this thread was stopped just after it had read a write-back, the keeper has answered that before the rest.
+            let own =
+                requests.first().filter(|it| it.request.is_write_back()).and_then(|it| it.slot.sequence());
+            let place = spool.partition_point(|taken| own.is_none() || taken.slot.sequence() < own);
+            spool.splice(place..place, requests);
+            requests = spool;
+        }
+        Ok(Some(requests).filter(|requests| !requests.is_empty()))
+    }
+
+    /// The keeper may have read an earlier one.
+    fn await_keepers_request(&self) {
+        let (collecting, mut began) = (&self.connection.shared.slots.collecting, None);
+        let earlier = collecting.load(SeqCst);
+        while earlier != 0 && collecting.load(SeqCst) == earlier {
+            if began.get_or_insert_with(Instant::now).elapsed() > COLLECTING_TIME_MAX {
+                collecting.store(0, SeqCst);
+            }
+            thread::sleep(RETRY_PAUSE);
+        }
+    }
+
+    /// `None` if nothing is left to do.
+    fn adopt(&self, slot: &'static Slot) -> Option<Taken> {
+        let Connection { device, shared, memory, .. } = &*self.connection;
+        let whole = shared.slots.take_whole(slot, memory);
+        let is_orphan = whole.is_none();
+        let is_wanted = |request: &Request| match request.header.opcode {
+            op::FLUSH | op::FORGET | op::BATCH_FORGET => true,
+            _ if request.is_write_back() || slot.is_answered() => true,
+            _ if is_orphan && !device.is_pending(request.header.unique) => false,
+            // Above all the errands of an earlier process, which would now be taken for programs.
+            _ => !is_forsaken(request),
+        };
+        match whole.or_else(|| slot.request()) {
+            Some(request) if is_wanted(&request) => return Some(Taken { request, slot, is_orphan }),
+            Some(request) => device.reply(request.header.unique, Err(Errno::INTR)),
+            None => {}
+        }
+        shared.slots.free(slot);
+        None
     }
 }

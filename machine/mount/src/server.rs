@@ -4,64 +4,99 @@ use std::cell::RefCell;
 use std::collections::BTreeMap;
 use std::pin::pin;
 use std::rc::Rc;
+use std::sync::Arc;
+use std::sync::atomic::Ordering::SeqCst;
 use std::task::Poll;
 
 use futures::future::{Either, select};
 use larkfs_host::Host;
 use larkfs_runtime::defer;
+use rustix::io::Errno;
 
 use crate::calls::Calls;
+use crate::connection::Connection;
 use crate::errno::Result;
 use crate::patience::Patience;
+use crate::shared::Slot;
 use crate::wire::abi::{InterruptIn, op};
-use crate::wire::{Device, Reply, Request};
+use crate::wire::{Reply, Request};
+
+/// A request that the node holds.
+pub(crate) struct Taken {
+    pub request: Request,
+    pub slot: &'static Slot,
+    /// Whether an earlier process may have begun to carry it out. Only its head is then left.
+    pub is_orphan: bool,
+}
 
 pub(crate) struct Server {
     host: Host,
-    device: Device,
+    connection: Arc<Connection>,
     calls: Calls,
     unanswered: RefCell<BTreeMap<u64, Rc<Patience>>>,
 }
 
 impl Server {
-    pub fn new(host: &Host, device: Device, calls: Calls) -> Rc<Server> {
-        Rc::new(Server { host: host.clone(), device, calls, unanswered: RefCell::default() })
+    pub fn new(host: &Host, connection: Arc<Connection>, calls: Calls) -> Rc<Server> {
+        Rc::new(Server { host: host.clone(), connection, calls, unanswered: RefCell::default() })
     }
 
-    pub fn receive(self: &Rc<Self>, mut request: Request) {
-        match request.header.opcode {
-            op::FORGET | op::BATCH_FORGET => _ = self.calls.forget(request),
+    pub fn receive(self: &Rc<Self>, taken: Taken) {
+        match taken.request.header.opcode {
+            op::FORGET | op::BATCH_FORGET => _ = self.calls.forget(taken.request),
             op::INTERRUPT => {
-                if let Ok(InterruptIn { unique }) = request.record() {
-                    self.unanswered.borrow().get(&unique).inspect(|patience| patience.interrupt());
-                }
+                let unique = taken.request.peek().map_or(0, |InterruptIn { unique }| unique);
+                self.unanswered.borrow().get(&unique).inspect(|patience| patience.interrupt());
             }
             _ => {
                 let patience = Rc::new(Patience::default());
-                self.unanswered.borrow_mut().insert(request.header.unique, patience.clone());
-                self.host.spawn(self.clone().answer(request, patience));
+                self.unanswered.borrow_mut().insert(taken.request.header.unique, patience.clone());
+                return self.host.spawn(self.clone().answer(taken, patience));
             }
         }
+        self.connection.shared.slots.free(taken.slot);
     }
 
-    async fn answer(self: Rc<Self>, request: Request, patience: Rc<Patience>) {
-        let (header, mut call) = (request.header, self.calls.call(request.clone(), &patience));
+    async fn answer(self: Rc<Self>, taken: Taken, patience: Rc<Patience>) {
+        let (request, lapses) = (&taken.request, self.connection.shared.lapses.load(SeqCst));
+        let mut call = match taken.is_orphan {
+            true => self.calls.call_again(request.clone(), &patience),
+            false => self.calls.call(request.clone(), &patience),
+        };
         if let Poll::Ready(result) = futures::poll!(&mut call) {
-            return self.reply(header.unique, result);
+            return self.reply(&taken, lapses, result);
         }
-        match select(&mut call, pin!(patience.run_out(&self.host, &request))).await {
-            Either::Left((result, _)) => return self.reply(header.unique, result),
-            Either::Right(_) => self.reply(header.unique, Err(larkfs_vfs::Error::Interrupted.into())),
+        match select(&mut call, pin!(patience.run_out(&self.host, request))).await {
+            Either::Left((result, _)) => return self.reply(&taken, lapses, result),
+            Either::Right(_) => self.reply(&taken, lapses, Err(Errno::INTR.into())),
         }
         // A killed program's locks are still released.
-        if header.opcode == op::FLUSH {
+        if request.header.opcode == op::FLUSH {
             let _nobody_to_tell = call.await;
         }
     }
 
-    fn reply(&self, unique: u64, result: Result<Reply>) {
+    /// A fill is done again if there has been a lapse since it began, however late that comes.
+    fn reply(&self, &Taken { ref request, slot, .. }: &Taken, lapses: u64, result: Result<Reply>) {
+        let (unique, reply) = (request.header.unique, result.map_err(|failure| failure.0));
+        let (connection, fills) = (self.connection.clone(), reply.is_ok() && request.is_fill());
         self.unanswered.borrow_mut().remove(&unique);
-        let device = self.device.clone();
-        defer(move || device.reply(unique, result.map_err(|failure| failure.0)));
+        defer(move || {
+            let Connection { device, shared, nodes_bell, .. } = &*connection;
+            // The keeper may spoil the header of another request, which has just been given the same slot.
+            loop {
+                slot.reply.set(unique, &reply);
+                if fills {
+                    slot.set_being_filled();
+                }
+                if fills && shared.lapses.load(SeqCst) != lapses {
+                    shared.slots.put_in_order(slot);
+                    shared.slots.spool(slot, slot.holder());
+                    return nodes_bell.ring();
+                } else if device.send(&slot.reply, &reply) {
+                    return shared.slots.free(slot);
+                }
+            }
+        });
     }
 }

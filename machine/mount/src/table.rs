@@ -9,6 +9,8 @@ use std::{io, thread};
 
 use rustix::event::{self, PollFd, PollFlags};
 
+/// The source of what covers a mount point that has no node.
+pub const COVER_NAME: &str = "larkfs-is-not-mounted";
 const TABLE: &str = "/proc/self/mountinfo";
 /// A host with a thousand mounts has a long table that changes often. Each read is followed by a pause so much longer.
 const PAUSE_PER_READ: u32 = 200;
@@ -27,6 +29,10 @@ pub struct Entry {
 impl Entry {
     pub fn is_larkfs(&self) -> bool {
         self.file_system == b"fuse.larkfs"
+    }
+
+    pub fn is_cover(&self) -> bool {
+        self.source == Path::new(COVER_NAME)
     }
 }
 

@@ -6,6 +6,6 @@ mod device;
 mod reply;
 mod request;
 
-pub(crate) use self::device::Device;
+pub(crate) use self::device::{Device, Head, ReplyHeader};
 pub(crate) use self::reply::Reply;
-pub(crate) use self::request::{Request, WRITE_BYTES_MAX};
+pub(crate) use self::request::{REQUEST_BYTES_MAX, Request, WRITE_BYTES_MAX};

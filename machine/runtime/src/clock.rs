@@ -2,7 +2,7 @@
 //! wakes up knows at once that its lease has run out.
 
 use std::io;
-use std::os::fd::OwnedFd;
+use std::os::fd::{AsFd, BorrowedFd, OwnedFd};
 
 use larkfs_base::{Instant, Timestamp};
 use rustix::time::{self, ClockId, Itimerspec, TimerfdClockId, TimerfdFlags, TimerfdTimerFlags, Timespec};
@@ -22,14 +22,21 @@ pub fn wall_clock() -> Timestamp {
 }
 
 /// One thread waits for it, and any thread may set it without waking that one.
-pub(crate) struct Alarm(OwnedFd);
+pub struct Alarm(OwnedFd);
+
+/// It is readable from its time until it is set again.
+impl AsFd for Alarm {
+    fn as_fd(&self) -> BorrowedFd<'_> {
+        self.0.as_fd()
+    }
+}
 
 impl Alarm {
-    pub(crate) fn new() -> io::Result<Alarm> {
+    pub fn new() -> io::Result<Alarm> {
         Ok(Alarm(time::timerfd_create(TimerfdClockId::Boottime, TimerfdFlags::CLOEXEC)?))
     }
 
-    pub(crate) fn set(&self, at: Instant) {
+    pub fn set(&self, at: Instant) {
         // Zero would switch it off.
         let at = at.0.max(1);
         let it_value =

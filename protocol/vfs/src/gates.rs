@@ -42,10 +42,10 @@ impl Gates {
             return Duration::ZERO;
         }
         // Before the deadline is looked at, so that a lapse cannot miss this gate.
-        let until = open_until.entry(vnode).or_insert_with(|| {
-            self.lapses.note_timed(vnode, true);
-            Instant::default()
-        });
+        if !self.lapses.note_timed(vnode, true) {
+            return Duration::ZERO;
+        }
+        let until = open_until.entry(vnode).or_default();
         let Some(deadline) = self.lapses.deadline() else { return Duration::ZERO };
         *until = deadline;
         deadline - self.host.now()

@@ -5,37 +5,39 @@
 
 use std::cell::{Cell, RefCell};
 use std::collections::BTreeMap;
-use std::rc::Rc;
 
 use larkfs_fs::{Client, Handle};
 
 use crate::error::Result;
 use crate::ids::{Fh, Vnode};
-use crate::lapses::Lapses;
-use crate::types::{OpenFlags, OpenHandle};
+use crate::notes::{Note, Noted, Notes};
+use crate::types::{AccessMode, OpenFlags, OpenHandle};
 
 pub(crate) struct Handles {
     client: Client,
-    lapses: Rc<Lapses>,
+    notes: Notes,
+    noted: RefCell<BTreeMap<Fh, Noted>>,
     last: Cell<Fh>,
     open: RefCell<BTreeMap<Fh, (OpenHandle, Option<Handle>)>>,
 }
 
 impl Handles {
-    pub fn new(client: &Client, lapses: Rc<Lapses>, inherited: &[OpenHandle]) -> Handles {
-        Handles {
-            client: client.clone(),
-            lapses,
-            last: Cell::new(inherited.iter().map(|it| it.fh).fold(Fh::OF_ERRANDS, Fh::max)),
-            open: RefCell::new(inherited.iter().map(|it| (it.fh, (*it, None))).collect()),
-        }
+    pub fn new(client: &Client, notes: Notes) -> Handles {
+        let (noted, open) = Default::default();
+        Handles { client: client.clone(), notes, noted, last: Cell::new(Fh::OF_ERRANDS), open }
+    }
+
+    pub fn inherit(&self, open: OpenHandle, noted: Noted) {
+        self.last.update(|last| last.max(open.fh));
+        self.noted.borrow_mut().insert(open.fh, noted);
+        self.open.borrow_mut().insert(open.fh, (open, None));
     }
 
     pub fn add(&self, handle: Handle, vnode: Vnode, is_directory: bool, flags: OpenFlags, uid: u32) -> Fh {
         self.last.update(|last| Fh(last.0 + 1));
         let fh = self.last.get();
         let open = OpenHandle { fh, vnode, is_directory, flags, uid };
-        self.lapses.note_open(open);
+        self.noted.borrow_mut().extend(self.notes.write(&Note::Open(open)).map(|noted| (fh, noted)));
         self.open.borrow_mut().insert(fh, (open, Some(handle)));
         fh
     }
@@ -46,7 +48,7 @@ impl Handles {
 
     pub fn remove(&self, fh: Fh) -> Option<OpenHandle> {
         let (open, handle) = self.open.borrow_mut().remove(&fh)?;
-        self.lapses.note_closed(fh);
+        self.noted.borrow_mut().remove(&fh);
         if let Some(handle) = handle {
             self.close(open, handle);
         }
@@ -72,6 +74,8 @@ impl Handles {
         let client = self.client.as_user(open.uid);
         match open.is_directory {
             true => client.opendir(open.vnode.ino()).await,
+            // Nothing says yet whether it had unsaved writes.
+            false if open.flags.access != AccessMode::ReadOnly => Err(larkfs_fs::Error::WritesLost),
             false => client.open(open.vnode.ino(), open.flags.access.into()).await,
         }
     }

@@ -4,12 +4,13 @@ use std::cmp::Ordering;
 use std::ops::RangeInclusive;
 
 use larkfs_base::{Ino, ShardId};
+use serde::{Deserialize, Serialize};
 
 /// One of the kernel's inodes, with its own attributes and pages. FUSE calls this a node id.
 ///
 /// It is the inode number, with an **alias** in bits that no inode number uses. So it means the same to a restarted node,
 /// and on every machine. The alias is zero unless the kernel must take one file for two, as after a file is fenced.
-#[derive(Debug, Clone, Copy, PartialEq, Eq, Hash)]
+#[derive(Debug, Clone, Copy, PartialEq, Eq, Hash, Serialize, Deserialize)]
 pub struct Vnode(pub u64);
 
 impl Vnode {
@@ -55,7 +56,7 @@ impl PartialOrd for Vnode {
 }
 
 /// An open file or directory.
-#[derive(Debug, Clone, Copy, PartialEq, Eq, PartialOrd, Ord, Hash)]
+#[derive(Debug, Clone, Copy, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
 pub struct Fh(pub u64);
 
 impl Fh {

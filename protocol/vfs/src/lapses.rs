@@ -2,55 +2,110 @@
 //!
 //! No timeout runs past it, and no page is filled after it.
 
+use std::cell::{Cell, RefCell};
+use std::collections::BTreeMap;
+use std::collections::btree_map::Entry;
+use std::rc::Rc;
 use std::time::Duration;
 
 use larkfs_base::Instant;
 use larkfs_map::View;
 
-use crate::ids::{Fh, Vnode};
-use crate::types::OpenHandle;
+use crate::ids::Vnode;
+use crate::keeper::Keeper;
+use crate::notes::{Note, Noted, Notes};
+use crate::vfs::Vfs;
 
 /// The time that the keeper has for its work.
 const MARGIN: Duration = Duration::from_millis(500);
 
+type NotedVnodes = RefCell<BTreeMap<Vnode, Noted>>;
+
 pub(crate) struct Lapses {
     view: View,
+    keeper: Rc<dyn Keeper>,
+    pub notes: Notes,
+    /// The deadline that the keeper was last given.
+    told: Cell<Option<Instant>>,
+    is_suspended: Cell<bool>,
+    timed: NotedVnodes,
+    named: NotedVnodes,
 }
 
 impl Lapses {
-    pub fn new(view: &View) -> Lapses {
-        Lapses { view: view.clone() }
+    pub fn new(view: &View, keeper: Rc<dyn Keeper>) -> Lapses {
+        let (told, is_suspended, timed, named) = Default::default();
+        Lapses { view: view.clone(), notes: Notes(keeper.clone()), keeper, told, is_suspended, timed, named }
     }
 
-    /// `None` if it has passed.
+    /// `None` if it has passed. The keeper knows of the result.
     pub fn deadline(&self) -> Option<Instant> {
-        let now = self.view.host().now();
-        Some(now + (self.view.valid_lease()?.valid_until - now).checked_sub(MARGIN)?)
+        let (now, lease) = (self.view.host().now(), self.view.lease().filter(|_| !self.is_suspended.get()));
+        let deadline =
+            lease.and_then(|lease| Some(now + (lease.valid_until.max(now) - now).checked_sub(MARGIN)?));
+        if self.told.replace(deadline) != deadline {
+            self.keeper.set_deadline(deadline.unwrap_or(now));
+        }
+        deadline
     }
 
-    /// Rises at each lapse.
+    /// Changes at each lapse.
     pub fn count(&self) -> u64 {
-        self.view.lease().map_or(0, |lease| lease.id.epoch)
+        self.view.lease().map_or(0, |lease| lease.id.epoch + self.keeper.lapses())
     }
 
     /// False while nobody would shut the gates for a node that is silent.
     pub fn allows_timeouts(&self) -> bool {
-        false
+        self.keeper.allows_timeouts()
     }
-
-    pub fn note_timed(&self, _: Vnode, _: bool) {}
 
     /// False if there is no room to record it.
-    pub fn note_named(&self, _: Vnode, _: bool) -> bool {
-        false
+    pub fn note_timed(&self, vnode: Vnode, is_timed: bool) -> bool {
+        self.set_noted(&self.timed, vnode, is_timed.then_some(Note::Timed(vnode)))
     }
 
-    pub fn note_open(&self, _: OpenHandle) {}
+    /// False if there is no room to record it.
+    pub fn note_named(&self, vnode: Vnode, is_named: bool) -> bool {
+        self.set_noted(&self.named, vnode, is_named.then_some(Note::Named(vnode)))
+    }
 
-    pub fn note_closed(&self, _: Fh) {}
+    fn set_noted(&self, noted: &NotedVnodes, vnode: Vnode, note: Option<Note>) -> bool {
+        match (noted.borrow_mut().entry(vnode), note) {
+            (Entry::Vacant(entry), Some(note)) => {
+                return self.notes.write(&note).map(|it| entry.insert(it)).is_some();
+            }
+            (Entry::Occupied(entry), None) => drop(entry.remove()),
+            _ => {}
+        }
+        true
+    }
 
     /// Waits out a lapse.
     pub async fn in_time(&self) -> Instant {
         self.view.lease_changed().wait_for(|| self.deadline()).await
+    }
+}
+
+impl Vfs {
+    /// While the mount is suspended, as for a sleep or a stop, it is in a lapse whatever its lease.
+    pub fn set_suspended(&self, is_suspended: bool) {
+        self.lapses.is_suspended.set(is_suspended);
+        self.lapses.deadline();
+        self.lapses.view.lease_changed().notify();
+    }
+
+    pub(crate) async fn keep_deadline_ahead(self: Rc<Self>) {
+        let mut lapses = self.lapses.keeper.lapses();
+        let renew = || {
+            self.lapses.deadline();
+            let new = self.lapses.keeper.lapses() - lapses;
+            if new > 0 {
+                lapses += new;
+                self.host.meters().add("mount_lapses", new);
+                self.pages.all().iter().for_each(|pages| pages.note_removal());
+            }
+            false
+        };
+        self.lapses.view.lease_changed().wait_until(renew).await
     }
 }

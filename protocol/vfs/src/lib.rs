@@ -8,7 +8,8 @@
 //! |---|---|
 //! | `ids`, `types`, `error` | The arguments and replies of requests. |
 //! | `kernel` | What Linux can be made to do. |
-//! | `lapses` | The deadline, at which the keeper empties the kernel's caches. |
+//! | `keeper`, `lapses` | The deadline, at which the keeper empties the kernel's caches. |
+//! | `notes`, `restarts` | What outlives the node's process, and how the next goes on from there. |
 //! | `handles` | Open files and directories. |
 //! | `vnodes`, `errands` | What the kernel has been told, and what the node's own calls on the mount are for. |
 //! | `gates`, `settling` | Timeouts of attributes; making the kernel's sizes and rights true. |
@@ -26,6 +27,7 @@ mod fills;
 mod gates;
 mod handles;
 mod ids;
+mod keeper;
 mod kernel;
 mod lapses;
 mod listings;
@@ -33,9 +35,11 @@ mod loans;
 mod locks;
 mod moves;
 mod names;
+mod notes;
 mod pages;
 mod recalls;
 mod renames;
+mod restarts;
 mod rights;
 mod settling;
 mod types;
@@ -46,11 +50,13 @@ mod writes;
 
 pub use error::{Error, Result};
 pub use ids::{ErrandId, Fh, Vnode};
+pub use keeper::Keeper;
 pub use kernel::{Abilities, Finished, Kernel, KernelCopy, Protections, SystemCall};
 pub use larkfs_fs::{Attr, Caller, Capability, DirEntry, Kind, MappedIds, Name, Seek, Usage, XattrMode};
+pub use notes::{Note, NoteId};
 pub use types::{
-    AccessMode, AttrChange, AttrReply, EntryReply, Inheritance, Lookup, NewNode, OpenFlags, OpenHandle,
-    OpenReply, Origin, ReadInto, RenameMode, Time,
+    AccessMode, AttrChange, AttrReply, EntryReply, Lookup, NewNode, OpenFlags, OpenHandle, OpenReply, Origin,
+    ReadInto, RenameMode, Time,
 };
 pub use vfs::Vfs;
 pub use writes::{AllocateMode, WriteFlags};

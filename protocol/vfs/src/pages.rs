@@ -312,6 +312,10 @@ impl Pages {
         self.open.borrow().get(&vnode).cloned()
     }
 
+    pub fn all(&self) -> Vec<Rc<FilePages>> {
+        self.open.borrow().values().cloned().collect()
+    }
+
     pub fn all_of(&self, ino: Ino) -> Vec<Rc<FilePages>> {
         self.open.borrow().range(Vnode::all_of(ino)).map(|(_, pages)| pages.clone()).collect()
     }

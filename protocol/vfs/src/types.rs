@@ -4,6 +4,7 @@ use std::time::Duration;
 
 use larkfs_base::{Bytes, Timestamp};
 use larkfs_fs::{Access, Attr, Kind};
+use serde::{Deserialize, Serialize};
 
 use crate::ids::{ErrandId, Fh, Vnode};
 
@@ -79,7 +80,7 @@ pub struct AttrChange {
     pub clears_set_ids: bool,
 }
 
-#[derive(Debug, Clone, Copy, Default, PartialEq, Eq)]
+#[derive(Debug, Clone, Copy, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub enum AccessMode {
     #[default]
     ReadOnly,
@@ -97,7 +98,7 @@ impl From<AccessMode> for Access {
     }
 }
 
-#[derive(Debug, Clone, Copy, Default, PartialEq, Eq)]
+#[derive(Debug, Clone, Copy, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct OpenFlags {
     pub access: AccessMode,
     pub append: bool,
@@ -123,7 +124,7 @@ pub struct OpenReply {
 }
 
 /// All that a restarted node needs in order to serve a handle.
-#[derive(Debug, Clone, Copy, PartialEq, Eq)]
+#[derive(Debug, Clone, Copy, PartialEq, Eq, Serialize, Deserialize)]
 pub struct OpenHandle {
     pub fh: Fh,
     pub vnode: Vnode,
@@ -131,14 +132,6 @@ pub struct OpenHandle {
     pub flags: OpenFlags,
     /// Who opened it.
     pub uid: u32,
-}
-
-/// What an earlier process has left on the connection.
-#[derive(Debug, Clone, Default, PartialEq, Eq)]
-pub struct Inheritance {
-    pub handles: Vec<OpenHandle>,
-    /// The directories that the kernel has, and the files whose names may have a timeout.
-    pub named: Vec<Vnode>,
 }
 
 /// Where the bytes of a `READ` go.

@@ -10,15 +10,15 @@ use larkfs_map::View;
 use crate::errands::Errands;
 use crate::gates::Gates;
 use crate::handles::Handles;
+use crate::keeper::Keeper;
 use crate::kernel::Kernel;
 use crate::lapses::Lapses;
 use crate::loans::Loans;
 use crate::moves::Moves;
-use crate::pages::{Pages, WHOLE_FILE};
+use crate::pages::Pages;
 use crate::recalls::Recalls;
 use crate::renames::LastLookups;
 use crate::settling::Settling;
-use crate::types::{AccessMode, Inheritance};
 use crate::vnodes::Vnodes;
 
 /// The file system, as one kernel sees it.
@@ -40,21 +40,21 @@ pub struct Vfs {
 }
 
 impl Vfs {
-    /// `start_client` is given what the client must tell of recalls. `inherited` is `None` for a new connection.
+    /// `start_client` is given what the client must tell of recalls.
     pub fn start(
         view: &View,
         kernel: Rc<dyn Kernel>,
-        inherited: Option<Inheritance>,
+        keeper: Rc<dyn Keeper>,
         start_client: impl FnOnce(Rc<dyn larkfs_fs::Kernel>) -> Client,
     ) -> Rc<Vfs> {
-        let (host, recalls, lapses) = (view.host(), Rc::new(Recalls::default()), Rc::new(Lapses::new(view)));
+        let (host, recalls, lapses) =
+            (view.host(), Rc::new(Recalls::default()), Rc::new(Lapses::new(view, keeper)));
         let client = start_client(recalls.clone());
-        let (vnodes, inherited) =
-            (Vnodes::new(kernel.clone(), inherited.is_none()), inherited.unwrap_or_default());
+        let inherited = lapses.notes.inherited();
         let vfs = Rc::new_cyclic(|this| Vfs {
             host: host.clone(),
-            handles: Handles::new(&client, lapses.clone(), &inherited.handles),
-            vnodes,
+            handles: Handles::new(&client, lapses.notes.clone()),
+            vnodes: Vnodes::new(kernel.clone(), inherited.is_none()),
             errands: Errands::default(),
             gates: Gates::new(host, kernel.clone(), lapses.clone()),
             pages: Pages::new(host, kernel.clone()),
@@ -67,14 +67,8 @@ impl Vfs {
             lapses,
             this: recalls.0.get_or_init(|| this.clone()).clone(),
         });
-        for open in inherited.handles.iter().filter(|open| !open.is_directory) {
-            let pages = vfs.vnodes.with(open.vnode, |_| vfs.pages.add_handle(open.vnode));
-            pages.note_present(&WHOLE_FILE);
-            if open.flags.access == AccessMode::ReadWrite {
-                pages.writing.stores.add_mapper(open.fh, true);
-            }
-        }
-        vfs.revoke_inherited_loans(inherited.named);
+        vfs.inherit(inherited.unwrap_or_default());
+        host.spawn(vfs.clone().keep_deadline_ahead());
         host.spawn(vfs.clone().keep_tidy());
         host.spawn(vfs.clone().keep_up_with_moves(view.clone()));
         vfs

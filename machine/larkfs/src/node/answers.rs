@@ -18,13 +18,20 @@ use crate::http;
 
 pub(super) fn answer(parts: &Parts, host: &Host, request: Request, replier: Replier) {
     let (node, rpc, bridge) = (parts.node.get().cloned(), parts.rpc.clone(), parts.bridge.clone());
+    let mount = parts.new_mount.clone();
     host.spawn(async move {
-        let answer = carry_out(node, &rpc, &bridge, request).await.map_err(|error| error.to_string());
+        let answer = carry_out(node, &rpc, &bridge, mount, request).await.map_err(|error| error.to_string());
         defer(move || replier.reply(answer));
     });
 }
 
-async fn carry_out(node: Option<Node>, rpc: &Rpc, bridge: &Bridge, request: Request) -> Result<Value> {
+async fn carry_out(
+    node: Option<Node>,
+    rpc: &Rpc,
+    bridge: &Bridge,
+    mount: Option<Rc<larkfs_mount::Logic>>,
+    request: Request,
+) -> Result<Value> {
     let node = || {
         node.as_ref().context("the node is waiting to hear from its cluster: start most of the other nodes. If their disks are gone, \
              or were put back from backups, run `larkfs accept-loss`")
@@ -45,6 +52,8 @@ async fn carry_out(node: Option<Node>, rpc: &Rpc, bridge: &Bridge, request: Requ
             Ok(node) => node.refound(&gone, is_confirmed).await?,
             Err(_) => refound(rpc, &gone, is_confirmed).await?,
         }),
+        Request::PrepareForSleep if let Some(mount) = mount => json!(mount.prepare_for_sleep().await),
+        Request::Wake if let Some(mount) = mount => json!(mount.wake()),
         Request::PrepareForSleep => json!(bridge.prepare_for_sleep().await),
         Request::Wake => json!(bridge.wake().await),
         Request::Petition(petition) => json!(operator()?.petition(&petition).await?),

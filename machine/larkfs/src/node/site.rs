@@ -16,6 +16,7 @@ use crate::options::NodeOptions;
 use crate::{address, key_file};
 
 pub struct Site {
+    pub new_mount: Option<larkfs_mount::Mount>,
     pub disk: DataDirectory,
     pub network: Network,
     pub threads: Threads,
@@ -58,14 +59,15 @@ impl Site {
         };
         let http = options.http.map_or(Ok(None), bind_http)?;
 
-        larkfs_fuse::check(&options.mount)?;
-        ensure!(
-            !disk.path().starts_with(options.mount.canonicalize()?),
-            "the mount would hide the data directory: choose a --data outside --mount"
-        );
-        match options.new_mount {
-            true => larkfs_mount::check_needs(options.risk_wrong_answers)?,
-            false => larkfs_fuse::check_needs(options.risk_wrong_answers)?,
+        if options.new_mount {
+            larkfs_mount::check_needs(options.risk_wrong_answers)?;
+        } else {
+            larkfs_fuse::check(&options.mount)?;
+            ensure!(
+                !disk.path().starts_with(options.mount.canonicalize()?),
+                "the mount would hide the data directory: choose a --data outside --mount"
+            );
+            larkfs_fuse::check_needs(options.risk_wrong_answers)?;
         }
         let mut config = options.config(&disk, seeds)?;
         let (path, depth) = (disk.path().as_os_str().as_encoded_bytes(), fstab::mount_depth(disk.path()));
@@ -82,6 +84,8 @@ impl Site {
         {
             tracing::warn!(%error, "cannot note the data disk beside the configuration file: list it in /etc/fstab");
         }
-        Ok(Site { disk, network, threads, address, address_watch, http, listener, config })
+        let mount = || larkfs_mount::Mount::open(&options.mount, disk.path(), is_member, options.boot_wait);
+        let new_mount = options.new_mount.then(mount).transpose()?;
+        Ok(Site { new_mount, disk, network, threads, address, address_watch, http, listener, config })
     }
 }

@@ -1,12 +1,14 @@
 //! The threads on which the node makes system calls on its own mount.
 //!
-//! Such a call can outlast a killed node, until its successor answers. So these threads have a table of descriptors of
-//! their own, and keep neither the data directory locked nor any socket open. It follows that they must never run the
-//! node's logic. One ordinary thread passes their results on.
+//! Such a call cannot always be killed, and can outlast a dead node until its successor answers. That must not keep the
+//! node's process from ending, or nobody would start the successor. So these threads are a process of their own, which shares
+//! only the node's memory. It follows that they must never run the node's logic. One of the node's threads passes their
+//! results on.
 
 use std::collections::{BTreeMap, VecDeque};
 use std::os::fd::{AsRawFd, BorrowedFd, OwnedFd, RawFd};
 use std::sync::{Arc, Condvar, Mutex, MutexGuard, PoisonError, mpsc};
+use std::time::Duration;
 use std::{io, mem, ptr, thread};
 
 use futures::FutureExt;
@@ -14,9 +16,11 @@ use futures::channel::oneshot;
 use larkfs_runtime::Baton;
 use larkfs_vfs::{ErrandId, Finished};
 use rustix::fs::{Mode, OFlags};
+use rustix::process::{Pid, Signal};
 
 const IDLE_THREADS_MAX: usize = 4;
 const STACK_BYTES: usize = 128 * 1024;
+const RETRY_PAUSE: Duration = Duration::from_millis(20);
 const FUSE_DEV_IOC_CLONE: u32 = 0x8004_e500;
 
 /// Is given the FUSE device, and returns what delivers its result.
@@ -51,17 +55,21 @@ impl Errands {
         let device = clone_device(device)?;
         let (state, has_job) = Default::default();
         let errands = Errands(Arc::new(Pool { state, has_job, results, device: device.as_raw_fd() }));
-        let (first, kept, (tell, has_left)) =
-            (errands.clone(), [device.as_raw_fd(), root.as_raw_fd()], mpsc::channel());
-        spawn(move || {
-            let left = leave_process(kept);
-            let is_apart = left.is_ok();
-            if tell.send(left).is_ok() && is_apart {
-                first.state().running.insert(this_thread(), ErrandId::OTHER);
-                // `open_by_handle_at` finds the mount by the working directory. If this fails, the mount has gone.
-                let _ = rustix::process::fchdir(own_descriptor(kept[1]));
-                first.state().idle_threads += 1;
-                first.work();
+        let (tell, has_left) = mpsc::channel();
+        let (kept, node) = ([device.as_raw_fd(), root.as_raw_fd()], rustix::process::getpid());
+        let (first, failure) = (errands.clone(), tell.clone());
+        let work = move || {
+            let first = first.clone();
+            first.state().idle_threads += 1;
+            _ = tell.send(leave_node(kept, node).and_then(|()| spawn(move || first.work_in(kept[1]))));
+        };
+        spawn(move || match run_in_own_process(&work) {
+            Err(error) => _ = failure.send(Err(error)),
+            Ok(()) => {
+                tracing::error!(
+                    "stopping, because the process that runs the mount's errands has been killed"
+                );
+                std::process::exit(1)
             }
         })?;
         has_left.recv().map_err(io::Error::other)?.map(|()| errands)
@@ -86,6 +94,15 @@ impl Errands {
     /// What one of the node's own threads is doing.
     pub fn errand_of(&self, thread: u32) -> Option<ErrandId> {
         self.state().running.get(&thread).copied()
+    }
+
+    /// `open_by_handle_at` finds the mount by the working directory. Entering that fails for as long as the keeper refuses calls.
+    fn work_in(&self, root: RawFd) {
+        self.state().running.insert(this_thread(), ErrandId::OTHER);
+        while rustix::process::fchdir(own_descriptor(root)).is_err() {
+            thread::sleep(RETRY_PAUSE);
+        }
+        self.work()
     }
 
     /// The thread counts as idle already.
@@ -128,7 +145,7 @@ fn this_thread() -> u32 {
 
 #[expect(unsafe_code)]
 fn own_descriptor(kept: RawFd) -> BorrowedFd<'static> {
-    // SAFETY: it is one of the two that `leave_process` keeps, which no errand closes.
+    // SAFETY: it is one of the two that `leave_node` keeps, which no errand closes.
     unsafe { BorrowedFd::borrow_raw(kept) }
 }
 
@@ -144,23 +161,44 @@ fn clone_device(device: BorrowedFd) -> io::Result<OwnedFd> {
     }
 }
 
-/// Gives this thread, and those that it starts, their own working directory, and only the descriptors that are `kept`.
-/// They take no signals, since the node's handlers pass those on through a descriptor.
+/// Calls `begin` in a new process that shares this one's memory, and returns once that has been killed. It takes no other
+/// signals, since the node's handlers pass those on through a descriptor.
 #[expect(unsafe_code)]
-fn leave_process(mut kept: [RawFd; 2]) -> io::Result<()> {
-    kept.sort_unstable();
-    // SAFETY: the set of signals is ours. The other threads keep their table, and this one owns nothing in its copy.
+fn run_in_own_process(mut begin: &dyn Fn()) -> io::Result<()> {
+    extern "C" fn run(begin: *mut libc::c_void) -> libc::c_int {
+        // SAFETY: it is the argument below, which is not dropped while this process lives.
+        unsafe { (*begin.cast::<&dyn Fn()>())() };
+        loop {
+            rustix::event::pause();
+        }
+    }
+    let mut stack = vec![0u128; STACK_BYTES / size_of::<u128>()];
+    let flags = libc::CLONE_VM | libc::CLONE_VFORK | libc::SIGCHLD;
+    // SAFETY: the set of signals is ours. As in `posix_spawn`, the child has a stack of its own, and borrows the thread-local
+    // storage of this thread, which the kernel suspends meanwhile.
     unsafe {
         let mut signals = mem::zeroed();
         libc::sigfillset(&mut signals);
         libc::pthread_sigmask(libc::SIG_BLOCK, &signals, ptr::null_mut());
-        if libc::unshare(libc::CLONE_FILES | libc::CLONE_FS) != 0 {
-            return Err(io::Error::last_os_error());
+        match libc::clone(run, stack.as_mut_ptr_range().end.cast(), flags, (&raw mut begin).cast()) {
+            -1 => Err(io::Error::last_os_error()),
+            _ => Ok(()),
         }
-        for (first, last) in [(0, kept[0] - 1), (kept[0] + 1, kept[1] - 1), (kept[1] + 1, RawFd::MAX)] {
-            if first <= last && libc::syscall(libc::SYS_close_range, first, last, 0) != 0 {
-                return Err(io::Error::last_os_error());
-            }
+    }
+}
+
+/// Has this process killed when the node ends, and leaves it only the descriptors that are `kept`.
+#[expect(unsafe_code)]
+fn leave_node(mut kept: [RawFd; 2], node: Pid) -> io::Result<()> {
+    rustix::process::set_parent_process_death_signal(Some(Signal::KILL))?;
+    if rustix::process::getppid() != Some(node) {
+        rustix::process::kill_process(rustix::process::getpid(), Signal::KILL)?;
+    }
+    kept.sort_unstable();
+    for (first, last) in [(0, kept[0] - 1), (kept[0] + 1, kept[1] - 1), (kept[1] + 1, RawFd::MAX)] {
+        // SAFETY: this process has a copy of the node's table, and owns nothing in it.
+        if first <= last && unsafe { libc::syscall(libc::SYS_close_range, first, last, 0) } != 0 {
+            return Err(io::Error::last_os_error());
         }
     }
     Ok(())

@@ -8,6 +8,8 @@ pub const VERSION_MINOR: u32 = 39;
 /// Linux 5.13.
 pub const VERSION_MINOR_MIN: u32 = 33;
 
+/// In the number of an `INTERRUPT`, which is otherwise that of its request.
+pub const INTERRUPT_BIT: u64 = 1;
 pub const FOPEN_DIRECT_IO: u32 = 1 << 0;
 pub const FOPEN_KEEP_CACHE: u32 = 1 << 1;
 pub const FOPEN_CACHE_DIR: u32 = 1 << 3;

@@ -5,11 +5,12 @@ use larkfs_vfs::Vnode;
 use rustix::io::{Errno, Result};
 use zerocopy::FromBytes;
 
-use super::abi::{self, InHeader, ReadIn, WriteIn, op};
+use super::Reply;
+use super::abi::{self, InHeader, ReadIn, Size, WriteIn, op};
 
 /// The kernel's own limit, unless an administrator has raised it.
 pub(crate) const WRITE_BYTES_MAX: usize = MIB;
-pub(super) const REQUEST_BYTES_MAX: usize = WRITE_BYTES_MAX + 4096;
+pub(crate) const REQUEST_BYTES_MAX: usize = WRITE_BYTES_MAX + 4096;
 
 #[derive(Clone)]
 pub(crate) struct Request {
@@ -18,15 +19,18 @@ pub(crate) struct Request {
 }
 
 impl Request {
-    /// Empties `buffer`. A request that nearly fills it keeps it, so that a large write is never
+    /// A request that nearly fills `buffer` keeps it, so that a large write is never
     /// copied. A smaller one is copied out, so that it does not pin a megabyte.
-    pub(super) fn take_from(buffer: &mut Vec<u8>) -> Result<Request> {
+    pub fn take_from(buffer: &mut Vec<u8>) -> Result<Request> {
         let arguments = if buffer.len() > REQUEST_BYTES_MAX / 8 * 7 {
             std::mem::take(buffer).into()
         } else {
             Bytes::copy_from_slice(buffer)
         };
-        buffer.clear();
+        Request::parse(arguments)
+    }
+
+    pub fn parse(arguments: Bytes) -> Result<Request> {
         let mut request = Request { header: InHeader::default(), arguments };
         request.header = request.record()?;
         Ok(request)
@@ -45,6 +49,11 @@ impl Request {
     pub fn is_write_back(&self) -> bool {
         self.header.opcode == op::WRITE
             && self.peek().is_some_and(|write: WriteIn| write.write_flags & abi::WRITE_CACHE != 0)
+    }
+
+    /// The reply to a `WRITE` that has succeeded.
+    pub fn all_written(&self) -> Reply {
+        Reply::of(&Size { size: self.peek().map_or(0, |WriteIn { size, .. }| size), padding: 0 })
     }
 
     /// Whether it does no harm to carry it out again, after an attempt whose outcome is unknown.

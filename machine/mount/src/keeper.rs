@@ -1,0 +1,137 @@
+//! `larkfs keeper`: the process that holds the connection, and acts for a node that is silent or dead.
+//!
+//! It sleeps for as long as the node keeps moving its deadline. All that it knows is in shared memory, so another can take
+//! its place at any moment. It ends with the connection, or when it has been replaced.
+
+mod stand_in;
+mod sweep;
+
+use std::os::fd::{AsFd, BorrowedFd, OwnedFd};
+use std::sync::Arc;
+use std::sync::atomic::AtomicBool;
+use std::sync::atomic::Ordering::SeqCst;
+use std::time::Duration;
+use std::{fs, io, process};
+
+use larkfs_runtime::{Alarm, now};
+use larkfs_vfs::Note;
+use rustix::event::{PollFd, PollFlags, poll};
+use rustix::net::{SocketType, sockopt};
+use sd_notify::NotifyState;
+use signal_hook::consts::{SIGHUP, SIGINT, SIGTERM};
+
+use self::stand_in::StandIn;
+use self::sweep::Sweep;
+use crate::connection::Connection;
+use crate::link::hangs_up_within;
+use crate::linux::caches;
+use crate::shared::{Holder, Slot};
+
+/// How long calls wait for a node that has crashed to be started again.
+const RESTART_TIME_MAX: Duration = Duration::from_secs(60);
+const SWEEP_LOOK_INTERVAL: Duration = Duration::from_millis(1);
+const LOOK_INTERVAL: Duration = Duration::from_millis(250);
+/// It does little, and must do it in time on a machine whose cores are all taken.
+const NICE: i32 = -20;
+
+pub fn keeper() -> io::Result<()> {
+    let link = take_link()?;
+    let (connection, is_told_to_end) = (Connection::receive(&link)?, Arc::new(AtomicBool::new(false)));
+    for signal in [SIGTERM, SIGINT] {
+        signal_hook::flag::register(signal, is_told_to_end.clone())?;
+    }
+    signal_hook::flag::register(SIGHUP, Arc::default())?;
+    // `pkill larkfs` must spare it.
+    rustix::thread::set_name(c"keeper")?;
+    let _may_stay_ordinary =
+        (rustix::process::setpriority_process(None, NICE), fs::write("/proc/self/oom_score_adj", "-1000"));
+
+    let (shared, alarm, mut link) = (connection.shared, Alarm::new()?, Some(link));
+    let (mut stand_in, mut sweep) = (StandIn::new(&connection), Sweep::new(connection.device.clone()));
+    let (node, mut lapse) = (shared.nodes.load(SeqCst), shared.swept.load(SeqCst));
+    shared.keeper_due.set(now());
+    shared.keeper.store(process::id(), SeqCst);
+    while shared.keeper.load(SeqCst) == process::id() {
+        if link.take_if(|link| hangs_up_within(link, Duration::ZERO)).is_some()
+            && shared.nodes.load(SeqCst) == node
+        {
+            shared.set_deadline(now());
+            let wait =
+                if shared.last_stopped.load(SeqCst) == node { Duration::ZERO } else { RESTART_TIME_MAX };
+            shared.refusing_from.set(shared.refusing_from.get().min(now() + wait));
+            shared.slots.spool_orphans(|holder| holder == Holder::Node(node));
+        }
+        // A mapping outlives even its connection.
+        let has_ended = connection.device.has_ended();
+        let is_ending =
+            has_ended || link.is_none() && is_told_to_end.load(SeqCst) && shared.nodes.load(SeqCst) == node;
+        if is_ending {
+            shared.set_deadline(now());
+            shared.refusing_from.set(now());
+        }
+        shared.lapse_if_due();
+        if std::mem::replace(&mut lapse, shared.lapses.load(SeqCst)) != lapse {
+            begin_lapse(&connection, &mut sweep);
+        }
+        let is_lapsed = shared.deadline().is_none();
+        let can_collect = is_lapsed && stand_in.act(&sweep);
+        let is_swept = sweep.advance(&shared.slots);
+        if is_swept {
+            shared.swept.fetch_max(lapse, SeqCst);
+        }
+        // A thread that still waited for a page would keep the connection open, and so wait for ever.
+        if is_ending && is_swept && !sweep.has_threads() {
+            break;
+        }
+
+        let interval = if is_swept && !is_ending { LOOK_INTERVAL } else { SWEEP_LOOK_INTERVAL };
+        let due = shared.deadline().filter(|_| is_swept).unwrap_or(now() + interval);
+        shared.keeper_due.set(due);
+        alarm.set(due);
+        let mut sources = vec![alarm.as_fd(), connection.listener.as_fd(), connection.keepers_bell.0.as_fd()];
+        sources.extend(can_collect.then(|| connection.device.0.as_fd()));
+        let mut events = Vec::from_iter(sources.iter().map(|source| PollFd::new(source, PollFlags::IN)));
+        let may_end = link.iter().chain((!has_ended).then_some(&*connection.device.0));
+        events.extend(may_end.map(|it| PollFd::new(it, PollFlags::RDHUP)));
+        let _interrupted = poll(&mut events, None);
+        if !events[1].revents().is_empty() {
+            let _or_it_mounts_afresh = connection.hand_over();
+        }
+        connection.keepers_bell.silence();
+    }
+    Ok(())
+}
+
+fn begin_lapse(Connection { device, shared, .. }: &Connection, sweep: &mut Sweep) {
+    shared.slots.in_use().filter(|slot| slot.is_being_filled()).for_each(|Slot { reply, .. }| reply.spoil());
+    let mut open_files = Vec::new();
+    for (_, note) in shared.notes.cells() {
+        match note {
+            Some(Note::Timed(vnode)) => _ = caches::expire(device.0.as_fd(), vnode),
+            Some(Note::Open(open)) if !open.is_directory => open_files.push(open.vnode),
+            _ => {}
+        }
+    }
+    sweep.begin(open_files);
+}
+
+/// The socket that the node holds until it ends. systemd passes it, or else the node does as standard input.
+#[expect(unsafe_code)]
+fn take_link() -> io::Result<OwnedFd> {
+    if sockopt::socket_type(io::stdin()) == Ok(SocketType::SEQPACKET) {
+        // Whatever strikes the node with its children or its process group must spare the keeper.
+        // SAFETY: there is no other thread yet.
+        match unsafe { libc::daemon(0, 1) } {
+            0 => return io::stdin().as_fd().try_clone_to_owned(),
+            _ => return Err(io::Error::last_os_error()),
+        }
+    }
+    // SAFETY: nothing else uses or closes these.
+    let mut passed = sd_notify::listen_fds()?.map(|descriptor| unsafe { BorrowedFd::borrow_raw(descriptor) });
+    let link = passed.find(|it| sockopt::socket_acceptconn(it) == Ok(false));
+    let link =
+        link.ok_or_else(|| io::Error::other("systemd or a node starts this; there is no need to run it"))?;
+    // Without `FDPOLL=0`, systemd would close its copy when the node ends.
+    sd_notify::notify_with_fds(&[NotifyState::FdStore, NotifyState::Custom("FDPOLL=0")], &[link])?;
+    link.try_clone_to_owned()
+}

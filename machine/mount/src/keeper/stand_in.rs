@@ -1,0 +1,125 @@
+//! What the keeper does with requests during a lapse. It understands no data, so it spools them for the node.
+//!
+//! It answers only write-backs, which the sweep waits for; calls that keep a killed program from ending; and, once no node
+//! is expected any more, all the rest.
+
+use std::process;
+use std::sync::atomic::Ordering::SeqCst;
+use std::time::Duration;
+
+use larkfs_base::Instant;
+use larkfs_runtime::now;
+use rustix::io::Errno;
+
+use super::LOOK_INTERVAL;
+use super::sweep::Sweep;
+use crate::connection::Connection;
+use crate::patience::{is_forsaken, is_gone};
+use crate::shared::{Holder, Slot};
+use crate::wire::Request;
+use crate::wire::abi::{LkIn, SetattrIn, op, set};
+
+const REQUESTS_PER_ROUND_MAX: usize = 256;
+/// The kernel writes no page back while a truncation waits.
+const TRUNCATION_IN_THE_WAY_AFTER: Duration = Duration::from_millis(100);
+
+pub(super) struct StandIn<'a> {
+    connection: &'a Connection,
+    me: Holder,
+    buffer: Vec<u8>,
+    next_look: Instant,
+}
+
+impl StandIn<'_> {
+    pub fn new(connection: &Connection) -> StandIn<'_> {
+        StandIn { connection, me: Holder::Keeper(process::id()), buffer: Vec::new(), next_look: now() }
+    }
+
+    /// Returns whether it could take further requests.
+    pub fn act(&mut self, sweep: &Sweep) -> bool {
+        let (can_collect, shared, looks) = (self.collect(), self.connection.shared, now() >= self.next_look);
+        if looks {
+            self.next_look = now() + LOOK_INTERVAL;
+            shared
+                .slots
+                .spool_orphans(|holder| matches!(holder, Holder::Keeper(process) if is_gone(process)));
+            self.connection.nodes_bell.ring();
+        }
+        for slot in shared.slots.in_use().filter(|slot| !slot.is_answered()) {
+            let Some(request) = slot.request() else { continue };
+            if request.is_write_back() {
+                self.answer_write_back(slot, &request);
+            } else if slot.holder() != Holder::Spool {
+                continue;
+            } else if now() >= shared.refusing_from.get() {
+                self.refuse(slot, &request, Errno::NOTCONN);
+            } else if looks && is_forsaken(&request) || slot.is_untouched() && is_in_the_way(&request, sweep)
+            {
+                self.refuse(slot, &request, Errno::INTR);
+            }
+        }
+        can_collect
+    }
+
+    fn collect(&mut self) -> bool {
+        let Connection { device, shared, memory, nodes_bell, .. } = self.connection;
+        for _ in 0..REQUESTS_PER_ROUND_MAX {
+            let Some(slot) = shared.slots.claim(self.me) else { return false };
+            shared.slots.collecting.store(now().0, SeqCst);
+            let received = device.receive(&slot.head, &mut self.buffer);
+            match received {
+                Ok(true) => shared.slots.spool_whole(slot, self.me, &self.buffer, memory),
+                _ => shared.slots.free(slot),
+            }
+            shared.slots.collecting.store(0, SeqCst);
+            if received != Ok(true) {
+                return received.is_ok();
+            }
+            nodes_bell.ring();
+        }
+        true
+    }
+
+    /// The node will get it before anything that this answer leads to.
+    fn answer_write_back(&self, slot: &Slot, request: &Request) {
+        let (Connection { device, shared, .. }, unique) = (self.connection, request.header.unique);
+        if device.is_pending(unique) {
+            shared.slots.put_in_order(slot);
+            device.reply(unique, Ok(request.all_written()));
+            slot.set_answered(unique);
+        }
+    }
+
+    fn refuse(&self, slot: &Slot, request: &Request, errno: Errno) {
+        let (Connection { device, shared, memory, nodes_bell, .. }, unique) =
+            (self.connection, request.header.unique);
+        let must_take_effect = match request.header.opcode {
+            op::RELEASE | op::RELEASEDIR => true,
+            // These give up locks. Any number can come, and the release of their handle does the same later.
+            op::FLUSH => !shared.slots.is_half_full(),
+            op::SETLK | op::SETLKW => {
+                request.peek().is_some_and(|LkIn { lk, .. }| lk.kind == libc::F_UNLCK)
+                    && !shared.slots.is_half_full()
+            }
+            _ => false,
+        };
+        if must_take_effect {
+            slot.set_answered(unique);
+            device.reply(unique, Err(errno));
+        } else if slot.pass(Holder::Spool, self.me) {
+            if slot.request().is_none_or(|it| it.header.unique != unique) {
+                shared.slots.spool(slot, self.me);
+                return nodes_bell.ring();
+            }
+            device.reply(unique, Err(errno));
+            shared.slots.take_whole(slot, memory);
+            shared.slots.free(slot);
+        }
+    }
+}
+
+fn is_in_the_way(request: &Request, sweep: &Sweep) -> bool {
+    request.header.opcode == op::SETATTR
+        && request.peek().is_some_and(|SetattrIn { valid, .. }| valid & set::SIZE != 0)
+        && sweep.is_stuck_in(request.vnode(), TRUNCATION_IN_THE_WAY_AFTER)
+}

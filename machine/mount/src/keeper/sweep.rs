@@ -1,0 +1,212 @@
+//! Dropping the pages of every open file, with no help from the node.
+//!
+//! A drop stops at the first page that is locked, and cannot be killed. Pages that an unanswered request has locked hold
+//! nothing yet, so the sweep goes round them, and leaves behind any thread that has met one. A page can also stay locked
+//! because its reader lacks a core. Nothing says which page that is, so the range of a drop that takes long is halved.
+//!
+//! Files take turns, a step at a time, so that large ones do not delay the rest.
+
+use std::collections::{BTreeMap, BTreeSet, VecDeque};
+use std::ops::Range;
+use std::os::fd::AsFd;
+use std::sync::{Arc, Mutex, MutexGuard, PoisonError};
+use std::thread;
+use std::time::{Duration, Instant};
+
+use larkfs_vfs::Vnode;
+
+use crate::linux::caches::drop_pages;
+use crate::shared::{Slot, Slots};
+use crate::wire::abi::{self, ReadIn, WriteIn, op};
+use crate::wire::{Device, Request};
+
+const BUSY_THREADS_MAX: usize = 4;
+const STACK_BYTES: usize = 64 * 1024;
+/// About two milliseconds of work, if all of those pages are there.
+const STEP_BYTES: u64 = 4 << 20;
+/// A step that ends so soon has found few pages, and the next is longer.
+const QUICK: Duration = Duration::from_micros(100);
+const STUCK_AFTER: Duration = Duration::from_millis(20);
+const HALVING_INTERVAL: Duration = Duration::from_millis(2);
+const STUCK_THREADS_MAX: usize = 256;
+
+#[derive(Clone)]
+struct Piece {
+    vnode: Vnode,
+    bytes: Range<u64>,
+    step_bytes: u64,
+}
+
+/// A thread is dropping the first step of the piece, and will queue the rest.
+struct Running {
+    piece: Piece,
+    began: Instant,
+    halve_at: Instant,
+}
+
+#[derive(Default)]
+struct Work {
+    queued: VecDeque<Piece>,
+    running: BTreeMap<u64, Running>,
+    last_number: u64,
+    threads_starting: usize,
+}
+
+pub(super) struct Sweep {
+    device: Device,
+    work: Arc<Mutex<Work>>,
+    /// The requests that it has gone round.
+    avoided: BTreeSet<u64>,
+}
+
+impl Sweep {
+    pub fn new(device: Device) -> Sweep {
+        Sweep { device, work: Arc::default(), avoided: BTreeSet::new() }
+    }
+
+    /// Takes the place of any earlier one.
+    pub fn begin(&mut self, files: Vec<Vnode>) {
+        let whole = |vnode| Piece { vnode, bytes: 0..u64::MAX, step_bytes: STEP_BYTES };
+        let mut work = lock(&self.work);
+        work.queued = BTreeSet::from_iter(files).into_iter().map(whole).collect();
+        work.running.clear();
+        self.avoided.clear();
+    }
+
+    /// Returns whether it has ended.
+    pub fn advance(&mut self, slots: &Slots) -> bool {
+        if lock(&self.work).is_done() {
+            return true;
+        }
+        slots.in_use().for_each(|slot| self.go_round(slot));
+        let (mut work, now) = (lock(&self.work), Instant::now());
+        let stuck = work.running.values().filter(|it| now - it.began >= STUCK_AFTER).count();
+        if stuck < STUCK_THREADS_MAX {
+            work.halve_stuck(now);
+        }
+        let busy = work.running.len() - stuck.min(STUCK_THREADS_MAX) + work.threads_starting;
+        for _ in 0..BUSY_THREADS_MAX.saturating_sub(busy).min(work.queued.len()) {
+            work.threads_starting += usize::from(self.spawn(drop_pieces));
+        }
+        work.is_done()
+    }
+
+    pub fn is_stuck_in(&self, vnode: Vnode, time: Duration) -> bool {
+        lock(&self.work).running.values().any(|it| it.piece.vnode == vnode && it.began.elapsed() >= time)
+    }
+
+    pub fn has_threads(&self) -> bool {
+        Arc::strong_count(&self.work) > 1
+    }
+
+    fn go_round(&mut self, slot: &Slot) {
+        let Some(request) = slot.request().filter(|it| !self.avoided.contains(&it.header.unique)) else {
+            return;
+        };
+        let (vnode, unique) = (request.vnode(), request.header.unique);
+        // Only once it is pending has the kernel copied all of it.
+        if matches!(request.header.opcode, op::READ | op::WRITE)
+            && self.device.is_pending(unique)
+            && let Some(request) =
+                slot.request().filter(|it| it.header.unique == unique && it.vnode() == vnode)
+            && self.avoided.insert(unique)
+            && let Some(locked) = locked_by(&request)
+        {
+            lock(&self.work).leave_out(vnode, &locked);
+            // A write's page is locked only if it was not up to date. A fill's header may have been read before it was spoilt.
+            if !request.is_fill() || slot.is_being_filled() || !self.device.is_pending(unique) {
+                self.spawn(move |device, _| drop_pages(device.0.as_fd(), vnode, locked));
+            }
+        }
+    }
+
+    fn spawn(&self, job: impl FnOnce(&Device, &Mutex<Work>) + Send + 'static) -> bool {
+        let (device, work) = (self.device.clone(), self.work.clone());
+        thread::Builder::new()
+            .name("sweep".into())
+            .stack_size(STACK_BYTES)
+            .spawn(move || job(&device, &work))
+            .is_ok()
+    }
+}
+
+fn drop_pieces(device: &Device, shared: &Mutex<Work>) {
+    let mut work = lock(shared);
+    work.threads_starting -= 1;
+    while let Some(piece) = work.queued.pop_front() {
+        work.last_number += 1;
+        let (number, vnode, step, began) =
+            (work.last_number, piece.vnode, piece.first_step(), Instant::now());
+        work.running.insert(number, Running { piece, began, halve_at: began + STUCK_AFTER });
+        drop(work);
+        drop_pages(device.0.as_fd(), vnode, step);
+        let is_quick = began.elapsed() < QUICK;
+        work = lock(shared);
+        let Some(Running { piece, .. }) = work.running.remove(&number) else { return };
+        let step_bytes = if is_quick { piece.step_bytes.saturating_mul(64) } else { STEP_BYTES };
+        let rest = Piece { step_bytes, ..piece.clone() }.within(piece.first_step().end..u64::MAX);
+        work.queued.extend(rest);
+    }
+}
+
+impl Work {
+    fn is_done(&self) -> bool {
+        self.queued.is_empty() && self.running.is_empty()
+    }
+
+    fn leave_out(&mut self, vnode: Vnode, locked: &Range<u64>) {
+        let overlaps = |piece: &Piece| piece.vnode == vnode && piece.within(locked.clone()).is_some();
+        let mut cut =
+            Vec::from_iter(self.running.extract_if(.., |_, it| overlaps(&it.piece)).map(|(_, it)| it.piece));
+        cut.extend(self.queued.iter().filter(|it| overlaps(it)).cloned());
+        self.queued.retain(|it| !overlaps(it));
+        for piece in cut {
+            self.queued.extend(
+                [0..locked.start, locked.end..u64::MAX].into_iter().filter_map(|it| piece.within(it)),
+            );
+        }
+    }
+
+    fn halve_stuck(&mut self, now: Instant) {
+        for Running { piece, halve_at, .. } in self.running.values_mut().filter(|it| it.halve_at <= now) {
+            let step = piece.first_step();
+            let middle = step.start.midpoint(step.end).next_multiple_of(page_bytes()).min(step.end);
+            self.queued.extend(Piece { step_bytes: STEP_BYTES, ..piece.clone() }.within(middle..u64::MAX));
+            (piece.bytes.end, *halve_at) = (middle, now + HALVING_INTERVAL);
+        }
+    }
+}
+
+impl Piece {
+    fn first_step(&self) -> Range<u64> {
+        self.bytes.start..self.bytes.end.min(self.bytes.start.saturating_add(self.step_bytes))
+    }
+
+    fn within(&self, bounds: Range<u64>) -> Option<Piece> {
+        let bytes = self.bytes.start.max(bounds.start)..self.bytes.end.min(bounds.end);
+        (!bytes.is_empty()).then_some(Piece { bytes, ..*self })
+    }
+}
+
+/// The pages that a request may keep locked until it is answered.
+fn locked_by(request: &Request) -> Option<Range<u64>> {
+    let ReadIn { offset, size, .. } = request.peek()?;
+    let (end, page) = (offset + u64::from(size), page_bytes());
+    if request.is_fill() {
+        return Some(offset..end.next_multiple_of(page));
+    }
+    let is_cached =
+        |WriteIn { write_flags, .. }| write_flags & (abi::WRITE_LOCKOWNER | abi::WRITE_CACHE) == 0;
+    let last = end.checked_sub(1)? / page * page;
+    let is_partial = offset > last || end < last + page;
+    (request.header.opcode == op::WRITE && request.peek().is_some_and(is_cached) && is_partial)
+        .then_some(last..last + page)
+}
+
+fn page_bytes() -> u64 {
+    rustix::param::page_size() as u64
+}
+
+fn lock(work: &Mutex<Work>) -> MutexGuard<'_, Work> {
+    work.lock().unwrap_or_else(PoisonError::into_inner)
+}

@@ -1,0 +1,156 @@
+//! The node's side of its keeper: starting one, replacing it, and telling it what it needs.
+
+use std::cell::RefCell;
+use std::os::fd::OwnedFd;
+use std::os::unix::process::CommandExt;
+use std::process::{Command, Stdio};
+use std::sync::Arc;
+use std::sync::atomic::Ordering::SeqCst;
+use std::time::{Duration, Instant as RunningTime};
+use std::{env, fs, io, thread};
+
+use larkfs_base::Instant;
+use larkfs_runtime::now;
+use larkfs_vfs::{Keeper, Note, NoteId};
+use rustix::event::{PollFd, PollFlags, Timespec, poll};
+use rustix::net::{self, AddressFamily, SocketAddrUnix, SocketFlags, SocketType};
+
+use crate::connection::Connection;
+use crate::shared::NoteTable;
+
+// With it, systemd runs the keeper outside the node's service, and starts it again if it is killed with the node. It also
+// shows that the package's hook tells the node of each sleep. It is unset by default because it needs the package's units,
+// whose service sets it. Set it in any other unit that runs a node beside them. See journal/keeper.md.
+/// The variable in which the service names the socket that starts keepers.
+const SOCKET_VARIABLE: &str = "LARKFS_KEEPER_SOCKET";
+const START_TIME_MAX: Duration = Duration::from_secs(30);
+const START_LOOK_INTERVAL: Duration = Duration::from_millis(1);
+/// A keeper that is so late is taken to be frozen.
+const LATENESS_MAX: Duration = Duration::from_millis(500);
+
+/// Starts a keeper, and another whenever that is killed or frozen. `on_replaced` is called after each of those.
+pub(crate) fn keep_keeper(
+    connection: Arc<Connection>,
+    on_replaced: impl Fn() + Send + 'static,
+) -> io::Result<()> {
+    let mut link = start_keeper(&connection)?;
+    let watch = move || loop {
+        let time_left = || (connection.shared.keeper_due.get() + LATENESS_MAX).max(now()) - now();
+        let has_ended = hangs_up_within(&link, time_left());
+        if connection.device.has_ended() {
+            return;
+        } else if has_ended || time_left().is_zero() {
+            tracing::warn!("the mount's keeper has been killed or frozen; starting another");
+            match start_keeper(&connection) {
+                Ok(new) => link = new,
+                Err(error) => {
+                    tracing::error!(%error, "cannot start a keeper");
+                    thread::sleep(LATENESS_MAX);
+                }
+            }
+            on_replaced();
+        }
+    };
+    thread::Builder::new().name("keeper-watch".into()).spawn(watch).map(drop)
+}
+
+/// Returns the socket whose closing tells it that the node has ended.
+fn start_keeper(connection: &Connection) -> io::Result<OwnedFd> {
+    let (family, kind, flags) = (AddressFamily::UNIX, SocketType::SEQPACKET, SocketFlags::CLOEXEC);
+    let former = connection.shared.keeper.load(SeqCst);
+    // After an upgrade, systemd would start another build.
+    let is_installed = env::current_exe().is_ok_and(|program| program.exists());
+    let link = if let Some(path) = env::var_os(SOCKET_VARIABLE).filter(|_| is_installed) {
+        let link = net::socket_with(family, kind, flags, None)?;
+        net::connect(&link, &SocketAddrUnix::new(path)?)?;
+        link
+    } else {
+        let ((link, theirs), mut command) =
+            (net::socketpair(family, kind, flags, None)?, Command::new("/proc/self/exe"));
+        // It outlives the node, and must not keep a pipe open that somebody reads to its end.
+        command
+            .arg0("larkfs")
+            .arg("keeper")
+            .stdin(theirs)
+            .stdout(Stdio::null())
+            .stderr(Stdio::null())
+            .status()?;
+        link
+    };
+    connection.send(&link)?;
+    let began = RunningTime::now();
+    while connection.shared.keeper.load(SeqCst) == former {
+        if hangs_up_within(&link, START_LOOK_INTERVAL) || began.elapsed() > START_TIME_MAX {
+            return Err(io::Error::other("`larkfs keeper` has not started"));
+        }
+    }
+    Ok(link)
+}
+
+pub(crate) fn hangs_up_within(link: &OwnedFd, time: Duration) -> bool {
+    poll(&mut [PollFd::new(link, PollFlags::RDHUP)], Timespec::try_from(time).ok().as_ref()) == Ok(1)
+}
+
+/// The keeper, as the rules see it.
+pub(crate) struct Link {
+    connection: Arc<Connection>,
+    empty_cells: RefCell<Vec<NoteId>>,
+    allows_timeouts: bool,
+}
+
+impl Link {
+    pub fn new(connection: Arc<Connection>) -> Link {
+        let can_sleep = fs::read("/sys/power/state").is_ok_and(|states| !states.trim_ascii().is_empty());
+        let allows_timeouts = !can_sleep || env::var_os(SOCKET_VARIABLE).is_some();
+        if !allows_timeouts {
+            tracing::warn!(
+                "this machine can sleep, and only the package's service is told when it does: the kernel will ask the \
+                 node about every call, which is slow"
+            );
+        }
+        let empty =
+            connection.shared.notes.cells().filter(|(_, note)| note.is_none()).map(|(id, _)| id).collect();
+        Link { connection, empty_cells: RefCell::new(empty), allows_timeouts }
+    }
+
+    /// Whether it can note any handle that may be opened from now on. The rest is kept for those whose calls are under way.
+    pub fn has_room(&self) -> bool {
+        self.connection.shared.notes.cell_count() - self.empty_cells.borrow().len()
+            < NoteTable::NOTES_MAX / 8 * 7
+    }
+}
+
+impl Keeper for Link {
+    fn set_deadline(&self, deadline: Instant) {
+        if self.connection.shared.set_deadline(deadline) {
+            self.connection.keepers_bell.ring();
+        }
+    }
+
+    fn lapses(&self) -> u64 {
+        self.connection.shared.lapses.load(SeqCst)
+    }
+
+    fn allows_timeouts(&self) -> bool {
+        self.allows_timeouts
+    }
+
+    fn write(&self, note: &Note) -> Option<NoteId> {
+        if !self.has_room() && !matches!(note, Note::Open(_)) {
+            return None;
+        }
+        let notes = &self.connection.shared.notes;
+        self.empty_cells.borrow_mut().pop().or_else(|| notes.add_cell()).inspect(|&id| notes.write(id, note))
+    }
+
+    fn erase(&self, note: NoteId) {
+        self.connection.shared.notes.erase(note);
+        self.empty_cells.borrow_mut().push(note);
+    }
+
+    fn inherited(&self) -> Option<Vec<(NoteId, Note)>> {
+        let shared = self.connection.shared;
+        (shared.nodes.load(SeqCst) > 1)
+            .then(|| shared.notes.cells().filter_map(|(id, note)| Some((id, note?))).collect())
+    }
+}

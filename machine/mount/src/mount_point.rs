@@ -1,0 +1,53 @@
+//! Making a directory ready for a new mount, whatever an earlier one has left there.
+
+use std::path::{self, Path, PathBuf};
+use std::sync::mpsc;
+use std::time::Duration;
+use std::{fs, io, thread};
+
+use rustix::fs::{Mode, OFlags};
+use rustix::mount::{UnmountFlags, unmount};
+use rustix::process::geteuid;
+
+use crate::attach::detach;
+use crate::{MountError, table};
+
+/// A node that is running answers `statfs` by itself.
+const ANSWER_TIME_MAX: Duration = Duration::from_secs(1);
+
+/// It asks no mount that is on the directory, since that may be dead or waiting for its node.
+pub fn resolve(dir: &Path, data: &Path) -> Result<PathBuf, MountError> {
+    let without_last_slash = path::absolute(dir).map(|dir| PathBuf::from_iter(dir.components()));
+    let dir = without_last_slash
+        .and_then(fs::canonicalize)
+        .map_err(|it| MountError::BadDirectory(dir.into(), it))?;
+    if data.starts_with(&dir) { Err(MountError::HidesData) } else { Ok(dir) }
+}
+
+/// Ends the connection of a mount that has no node. Root leaves one such mount beneath the new, so that the bare directory
+/// does not show even for a moment.
+pub fn clear(dir: &Path, data: &Path) -> Result<(), MountError> {
+    let bad = |error| MountError::BadDirectory(dir.into(), error);
+    let former = Vec::from_iter(table::at(dir)?.take_while(|mount| mount.is_larkfs() || mount.is_cover()));
+    let Some(top) = former.first() else { return fs::read_dir(dir).map(drop).map_err(bad) };
+    // No other process has this node's data directory.
+    if top.is_larkfs() && is_served(dir)?.unwrap_or(top.source != data) {
+        return Err(MountError::InUse(dir.into()));
+    }
+    // While it is busy, this only ends its connection.
+    let hold = rustix::fs::open(dir, OFlags::PATH | OFlags::CLOEXEC, Mode::empty())?;
+    let _is_busy = unmount(dir, UnmountFlags::FORCE);
+    former.iter().skip(geteuid().is_root().into()).try_for_each(|_| detach(dir)).map_err(bad)?;
+    // Whoever lets go of it last waits while the kernel frees its inodes: seconds for each million.
+    let _or_it_is_dropped_here = thread::Builder::new().name("unmount".into()).spawn(move || drop(hold));
+    Ok(())
+}
+
+/// `None` if the call waits.
+pub fn is_served(dir: &Path) -> io::Result<Option<bool>> {
+    let ((sender, answer), dir) = (mpsc::channel(), dir.to_owned());
+    thread::Builder::new()
+        .name("probe".into())
+        .spawn(move || sender.send(rustix::fs::statfs(dir).is_ok()))?;
+    Ok(answer.recv_timeout(ANSWER_TIME_MAX).ok())
+}

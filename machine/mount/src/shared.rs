@@ -1,0 +1,123 @@
+//! The memory that the node shares with its keeper. It outlives both, and has all that either needs of a dead one.
+//!
+//! Either may be stopped or killed between any two instructions, so there are no locks here.
+
+mod notes;
+mod slots;
+
+use std::hash::{DefaultHasher, Hash, Hasher};
+use std::os::fd::{AsFd, OwnedFd};
+use std::sync::atomic::Ordering::SeqCst;
+use std::sync::atomic::{AtomicU32, AtomicU64};
+use std::{io, ptr};
+
+use larkfs_base::{Build, Instant};
+use larkfs_runtime::now;
+use rustix::fs::{MemfdFlags, fstat, ftruncate, memfd_create};
+use rustix::mm::{Advice, MapFlags, ProtFlags, madvise, mmap};
+
+pub(crate) use self::notes::NoteTable;
+pub(crate) use self::slots::{Holder, Slot, Slots};
+
+const LAPSED: u64 = 0;
+pub(crate) const NEVER: Instant = Instant(u64::MAX);
+
+/// It consists of atomic integers, and begins as zeroes. Only the pages that are used take memory.
+#[repr(C)]
+pub(crate) struct Shared {
+    /// No other build knows the layout of the rest.
+    build: AtomicU64,
+    /// What both sides of the connection have.
+    pub features: AtomicU64,
+    /// How many processes have been its node, and so the number of the present one.
+    pub nodes: AtomicU32,
+    /// The last of those after which no other was expected.
+    pub last_stopped: AtomicU32,
+    /// The present keeper's process id. Any other keeper ends.
+    pub keeper: AtomicU32,
+    /// When that will next have run.
+    pub keeper_due: SharedInstant,
+    /// From then on, calls fail instead of waiting for a node.
+    pub refusing_from: SharedInstant,
+    deadline: AtomicU64,
+    pub lapses: AtomicU64,
+    /// The latest lapse whose sweep has ended.
+    pub swept: AtomicU64,
+    pub slots: Slots,
+    pub notes: NoteTable,
+}
+
+#[repr(transparent)]
+pub(crate) struct SharedInstant(AtomicU64);
+
+impl SharedInstant {
+    pub fn get(&self) -> Instant {
+        Instant(self.0.load(SeqCst))
+    }
+
+    pub fn set(&self, at: Instant) {
+        self.0.store(at.0, SeqCst)
+    }
+}
+
+impl Shared {
+    pub fn create() -> io::Result<OwnedFd> {
+        let memory = memfd_create("larkfs-mount", MemfdFlags::CLOEXEC)?;
+        rustix::io::write(&memory, &this_build().to_ne_bytes())?;
+        ftruncate(&memory, size_of::<Shared>() as u64)?;
+        Ok(memory)
+    }
+
+    /// It stays mapped until the process ends.
+    #[expect(unsafe_code)]
+    pub fn map(memory: impl AsFd) -> io::Result<&'static Shared> {
+        let (len, mut build) = (size_of::<Shared>(), [0; 8]);
+        rustix::io::pread(&memory, &mut build, 0)?;
+        if build != this_build().to_ne_bytes() || fstat(&memory)?.st_size < len as i64 {
+            return Err(io::Error::other("another build of larkfs has made the mount"));
+        }
+        // SAFETY: the mapping is new, long enough and never removed. Any bytes are valid for atomic integers.
+        unsafe {
+            let start =
+                mmap(ptr::null_mut(), len, ProtFlags::READ | ProtFlags::WRITE, MapFlags::SHARED, memory, 0)?;
+            madvise(start, len, Advice::LinuxDontDump)?;
+            Ok(&*start.cast())
+        }
+    }
+
+    /// `None` during a lapse.
+    pub fn deadline(&self) -> Option<Instant> {
+        Some(self.deadline.load(SeqCst)).filter(|&it| it != LAPSED).map(Instant)
+    }
+
+    /// Returns whether the keeper must be woken, because it is not waiting for an earlier time.
+    pub fn set_deadline(&self, at: Instant) -> bool {
+        let former = if at <= now() {
+            self.deadline.fetch_min(at.0, SeqCst)
+        } else {
+            self.deadline.swap(at.0, SeqCst)
+        };
+        former == LAPSED || at.0 < former
+    }
+
+    /// Begins a lapse, if the deadline has come.
+    pub fn lapse_if_due(&self) {
+        if let Some(deadline) = self.deadline().filter(|&it| it <= now()) {
+            // First, so that a keeper which dies here leaves the lapse to the next.
+            self.lapses.fetch_add(1, SeqCst);
+            let _or_it_has_just_been_renewed =
+                self.deadline.compare_exchange(deadline.0, LAPSED, SeqCst, SeqCst);
+        }
+    }
+
+    /// Whether the kernel's caches have been emptied, and stay so.
+    pub fn is_swept(&self) -> bool {
+        self.deadline().is_none() && self.swept.load(SeqCst) == self.lapses.load(SeqCst)
+    }
+}
+
+fn this_build() -> u64 {
+    let (build, mut hasher) = (Build::this(), DefaultHasher::new());
+    (build.version, build.disk_fingerprint, build.wire_fingerprint).hash(&mut hasher);
+    hasher.finish()
+}

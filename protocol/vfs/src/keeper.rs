@@ -1,0 +1,28 @@
+//! The **keeper**: a process that holds the connection, and empties the kernel's caches when the node is silent.
+//!
+//! At the deadline it *lapses*. It voids the fills that have not yet reached the kernel, shuts the gate of each
+//! [`Note::Timed`], and drops the pages of each [`Note::Open`]. Until there is a new deadline it answers write-backs
+//! itself. The node is given those, and all other requests, in their order.
+
+use larkfs_base::Instant;
+
+use crate::notes::{Note, NoteId};
+
+pub trait Keeper {
+    /// One that has passed makes it lapse at once, unless it has done so already.
+    fn set_deadline(&self, deadline: Instant);
+
+    /// How many lapses have begun. Their sweeps go on whatever the node does.
+    fn lapses(&self) -> u64;
+
+    /// False if the machine could sleep with no lapse, since the kernel's timeouts stand still meanwhile.
+    fn allows_timeouts(&self) -> bool;
+
+    /// `None` if there is no room. There is always room for a [`Note::Open`].
+    fn write(&self, note: &Note) -> Option<NoteId>;
+
+    fn erase(&self, note: NoteId);
+
+    /// What earlier processes of this node have left. `None` for a new connection.
+    fn inherited(&self) -> Option<Vec<(NoteId, Note)>>;
+}

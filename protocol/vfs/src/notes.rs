@@ -1,0 +1,50 @@
+//! What the keeper needs for a lapse, and a restarted node in order to go on. Notes are in memory that outlives the node.
+
+use std::rc::Rc;
+
+use serde::{Deserialize, Serialize};
+
+use crate::ids::Vnode;
+use crate::keeper::Keeper;
+use crate::types::OpenHandle;
+
+/// Only the build that has written one reads it.
+#[derive(Debug, Clone, PartialEq, Serialize, Deserialize)]
+pub enum Note {
+    /// Its attributes may have a timeout.
+    Timed(Vnode),
+    /// It is a directory that the kernel has, or a file whose name may have a timeout.
+    Named(Vnode),
+    Open(OpenHandle),
+}
+
+impl Note {
+    pub const ENCODED_BYTES_MAX: usize = 120;
+}
+
+#[derive(Debug, Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
+pub struct NoteId(pub usize);
+
+/// Erases its note when it is dropped.
+pub(crate) struct Noted(Rc<dyn Keeper>, NoteId);
+
+impl Drop for Noted {
+    fn drop(&mut self) {
+        self.0.erase(self.1)
+    }
+}
+
+#[derive(Clone)]
+pub(crate) struct Notes(pub Rc<dyn Keeper>);
+
+impl Notes {
+    /// `None` if there is no room.
+    pub fn write(&self, note: &Note) -> Option<Noted> {
+        Some(Noted(self.0.clone(), self.0.write(note)?))
+    }
+
+    /// `None` for a new connection.
+    pub fn inherited(&self) -> Option<Vec<(Note, Noted)>> {
+        Some(self.0.inherited()?.into_iter().map(|(id, note)| (note, Noted(self.0.clone(), id))).collect())
+    }
+}

@@ -1,0 +1,45 @@
+//! Taking over a connection from an earlier process of this node.
+//!
+//! The keeper has emptied the kernel's caches by then. The kernel still has its vnodes and handles, and names with timeouts.
+
+use crate::ids::{Fh, Vnode};
+use crate::notes::{Note, Noted};
+use crate::pages::WHOLE_FILE;
+use crate::types::AccessMode;
+use crate::vfs::Vfs;
+
+impl Vfs {
+    /// Comes before any request.
+    pub(crate) fn inherit(&self, notes: Vec<(Note, Noted)>) {
+        let mut named = Vec::new();
+        for (note, noted) in notes {
+            match note {
+                Note::Timed(vnode) => _ = self.kernel.expire(vnode),
+                Note::Named(vnode) => named.push((vnode, noted)),
+                Note::Open(open) => {
+                    self.handles.inherit(open, noted);
+                    if !open.is_directory {
+                        let pages = self.vnodes.with(open.vnode, |_| self.pages.add_handle(open.vnode));
+                        pages.note_present(&WHOLE_FILE);
+                        if open.flags.access == AccessMode::ReadWrite {
+                            pages.writing.stores.add_mapper(open.fh, true);
+                        }
+                    }
+                }
+            }
+        }
+        self.revoke_inherited_loans(named.iter().map(|&(vnode, _)| vnode).collect());
+        let vfs = self.shared();
+        self.host.spawn(async move {
+            vfs.loans.revoked_in(Vnode::ROOT).await;
+            drop(named)
+        });
+    }
+
+    /// Stands for a write-back whose bytes an earlier process had read.
+    pub async fn lose_write_back(&self, vnode: Vnode, fh: Fh) {
+        if self.handles.resolve(fh).await.is_ok() {
+            self.client.lose_stores(vnode.ino());
+        }
+    }
+}
