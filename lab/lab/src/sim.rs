@@ -72,6 +72,10 @@ pub struct Sim {
     /// Run the new mount's client
     #[arg(long)]
     new_mount: bool,
+    // It is off because a client by itself must keep stricter promises (journal/new-mount-in-the-simulator.md).
+    /// Run the whole new mount, under a model of Linux and its caches
+    #[arg(long)]
+    kernel: bool,
     /// Stop once this many seeds have failed
     #[arg(long, default_value_t = 20)]
     failures: usize,
@@ -89,7 +93,7 @@ impl Sim {
         let scenarios = seeds.take(self.runs).map(|seed| {
             let mut drawn =
                 Scenario { fuzzed: self.fuzz, heavy: self.heavy, zones: self.zones, ..Scenario::draw(seed) };
-            drawn.plan.new_mount = self.new_mount;
+            (drawn.kernel, drawn.plan.new_mount) = (self.kernel, self.new_mount || self.kernel);
             let drawn = if self.retire { drawn.with_retirement() } else { drawn };
             let drawn = if self.disaster { drawn.with_disaster() } else { drawn };
             let late = self.stragglers.map(Duration::from_millis);

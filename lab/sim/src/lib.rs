@@ -10,6 +10,7 @@ mod client;
 mod disaster;
 mod fuzz;
 mod heavy;
+mod kernel;
 mod mount;
 mod nemesis;
 mod retirement;

@@ -17,6 +17,7 @@ use crate::client::Client;
 
 /// Small, so that listings take several calls.
 const ENTRIES_PER_READDIR: usize = 16;
+pub(crate) const WORKERS_UID: u32 = 1000;
 
 #[derive(Clone)]
 pub(crate) struct SimulatedMount {
@@ -35,8 +36,7 @@ pub(crate) struct OpenFile {
 
 impl OpenFile {
     fn owner(&self, kind: LockKind) -> LockOwner {
-        let family = if kind == LockKind::Flock { LockFamily::Flock } else { LockFamily::Fcntl };
-        LockOwner { family, id: self.handle.0 }
+        LockOwner { family: lock_family(kind), id: self.handle.0 }
     }
 }
 
@@ -57,7 +57,11 @@ impl Drop for OpenDirectory<'_> {
 const NOT_FOUND: Error = Error::Refused(Refusal::NotFound);
 const STALE: Error = Error::Refused(Refusal::Stale);
 
-fn fault(error: Error) -> Fault {
+pub(crate) fn lock_family(kind: LockKind) -> LockFamily {
+    if kind == LockKind::Flock { LockFamily::Flock } else { LockFamily::Fcntl }
+}
+
+pub(crate) fn fault(error: Error) -> Fault {
     match error {
         NOT_FOUND => Fault::NotFound,
         Error::Refused(Refusal::Exists) => Fault::Exists,
@@ -70,7 +74,7 @@ fn fault(error: Error) -> Fault {
 }
 
 pub(crate) fn new_inode(kind: Kind) -> NewInode {
-    NewInode { kind, mode: 0o755, umask: 0, uid: 0, gid: 0, rdev: 0, contents: Bytes::new() }
+    NewInode { kind, mode: 0o777, umask: 0, uid: WORKERS_UID, gid: 0, rdev: 0, contents: Bytes::new() }
 }
 
 /// Linux walks a path a second time after `ESTALE`, and no more.

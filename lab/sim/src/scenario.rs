@@ -127,6 +127,8 @@ pub struct Scenario {
     pub fuzzed: bool,
     /// Set to add a user whose calls are very costly for a manager.
     pub heavy: bool,
+    /// Set to put the model of Linux, with its caches, between the workers and their nodes.
+    pub kernel: bool,
     /// Set to follow the faults with more than the cluster can mend by itself.
     pub disaster: Option<Disaster>,
 }
@@ -262,6 +264,7 @@ impl Scenario {
             data_fragments_max: one_of(random, &[2, 8, 8]),
             fuzzed: false,
             heavy: false,
+            kernel: false,
             disaster: None,
             lost_after: millis(one_of(random, &[3_000, 20_000])),
             latecomers: 0,

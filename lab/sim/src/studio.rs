@@ -6,8 +6,9 @@ use std::rc::Rc;
 use std::time::Duration;
 
 use larkfs_base::Ino;
-use larkfs_check::{Line, Nanos, Outage, OutageKind, Worker};
+use larkfs_check::{Line, Mount, Nanos, Outage, OutageKind, Part, Worker};
 use larkfs_host::{Host, Task};
+use larkfs_kernel::Linux;
 use larkfs_map::Petition;
 use larkfs_node::{Config, Entry, JoinError, Node, Settings, StartError, Status};
 use larkfs_world::{Computer, DiskImage, Outcome, World};
@@ -15,7 +16,8 @@ use larkfs_world::{Computer, DiskImage, Outcome, World};
 use crate::Scenario;
 use crate::archive::Archive;
 use crate::client::{self, start_node};
-use crate::mount::SimulatedMount;
+use crate::kernel::KernelMount;
+use crate::mount::{SimulatedMount, WORKERS_UID};
 use crate::room::Fills;
 
 /// A node recovers from these by itself, which would hide a missing sync from the clients.
@@ -27,10 +29,14 @@ const NOTICE_TIME_MAX: Duration = Duration::from_millis(400);
 pub(crate) const SCRUB_PERIOD: Duration = Duration::from_secs(20);
 const FILES_TRIED_MAX: usize = 32;
 const LOOKUP_TIME_MAX: Duration = Duration::from_secs(10);
+/// The longest that a thread in the model of Linux waits for a core.
+const STALL_MAX: Duration = Duration::from_millis(30);
 const TICK: Duration = Duration::from_millis(50);
 pub(crate) const RESTART_PAUSE: Duration = Duration::from_millis(500);
 
 pub(crate) type Client = Worker<SimulatedMount, Box<dyn Fn(Line)>>;
+
+type Mounted = (Node, Option<Rc<Linux>>);
 
 pub(crate) struct Studio {
     pub scenario: Scenario,
@@ -72,8 +78,8 @@ pub(crate) struct Station {
 
 pub(crate) enum State {
     Down { until: Duration },
-    Starting(Outcome<Result<Node, StartError>>),
-    Up { node: Node, mount: SimulatedMount, workers: Vec<(Task, Rc<Cell<bool>>)> },
+    Starting(Outcome<Result<Mounted, StartError>>),
+    Up { node: Node, mount: SimulatedMount, linux: Option<Rc<Linux>>, workers: Vec<(Task, Rc<Cell<bool>>)> },
     Stopping { stopped: Outcome<()>, pause: Duration },
 }
 
@@ -163,7 +169,16 @@ impl Studio {
         station.boots += 1;
         station.host = station.computer.host();
         let rpc = station.computer.rpc();
-        let started = station.computer.spawn(start_node(rpc, config, self.scenario.plan.new_mount));
+        let Scenario { seed, kernel, plan, .. } = self.scenario;
+        let seed = seed.wrapping_add(index as u64);
+        let started = station.computer.spawn(async move {
+            if !kernel {
+                return Ok((start_node(rpc, config, plan.new_mount).await?, None));
+            }
+            let settings =
+                larkfs_kernel::Settings { seed, is_recent: seed.is_multiple_of(2), stall_max: STALL_MAX };
+            Linux::start(&rpc, config, settings).await.map(|(node, linux)| (node, Some(linux)))
+        });
         station.state = State::Starting(started);
         if let Some(since) = station.down_since.take() {
             self.note_outage(index, OutageKind::Crash, since, self.world.now());
@@ -210,28 +225,55 @@ impl Studio {
 
     pub fn client(&mut self, index: usize) -> Option<Client> {
         let State::Up { mount, .. } = &self.stations[index].state else { return None };
+        Some(self.worker(index, mount.clone()))
+    }
+
+    fn worker<M: Mount>(&mut self, index: usize, mount: M) -> Worker<M, Box<dyn Fn(Line)>> {
         let lines = self.lines.clone();
         let note = Box::new(move |line: Line| {
             tracing::trace!(target: "history", "{line:?}");
             lines.borrow_mut().push(line);
         });
-        Some(Worker::new(mount.clone(), note, self.scenario.plan, index, self.random.u64(..)))
+        Worker::new(mount, note, self.scenario.plan, index, self.random.u64(..))
+    }
+
+    fn start_worker(
+        &mut self,
+        index: usize,
+        rank: usize,
+        part: Part,
+        mount: impl Mount + 'static,
+    ) -> (Task, Rc<Cell<bool>>) {
+        let mut worker = self.worker(index, mount);
+        worker.part = part;
+        let (is_working, is_done) = (self.is_working.clone(), Rc::new(Cell::new(false)));
+        let done = is_done.clone();
+        let task = self.stations[index].host.spawn_scoped(async move {
+            worker.work(rank, || !is_working.get()).await;
+            done.set(true);
+        });
+        (task, is_done)
     }
 
     /// Cancels any that are there.
     pub fn start_workers(&mut self, index: usize) {
-        let mut started = Vec::new();
+        let State::Up { mount, linux, .. } = &self.stations[index].state else { return };
+        let (mount, linux, mut started) = (mount.clone(), linux.clone(), Vec::new());
         for rank in 0..self.scenario.plan.workers_per_node {
-            let Some(client) = self.client(index) else { return };
-            let (is_working, is_done) = (self.is_working.clone(), Rc::new(Cell::new(false)));
-            let done = is_done.clone();
-            let task = self.stations[index].host.spawn_scoped(async move {
-                client.work(rank, || !is_working.get()).await;
-                done.set(true);
-            });
-            started.push((task, is_done));
+            let Some(linux) = &linux else {
+                started.push(self.start_worker(index, rank, Part::All, mount.clone()));
+                continue;
+            };
+            // A lost lock fails all of its user's changes.
+            for (part, uid) in
+                [(Part::AllButLocks, WORKERS_UID), (Part::Locks, WORKERS_UID + 1 + rank as u32)]
+            {
+                let SimulatedMount { host, stopwatch, .. } = mount.clone();
+                let mount = KernelMount { host, stopwatch, program: Rc::new(linux.program(uid)) };
+                started.push(self.start_worker(index, rank, part, mount));
+            }
         }
-        if let State::Up { workers, node, mount } = &mut self.stations[index].state {
+        if let State::Up { workers, node, mount, .. } = &mut self.stations[index].state {
             if let Some(archive) = self.archive.clone() {
                 let work = archive.work(node.clone(), self.random.u64(..), mount.stopwatch.clone());
                 started.push((mount.host.spawn_scoped(work), Rc::new(Cell::new(true))));
@@ -366,7 +408,7 @@ impl Studio {
                 self.take_down(index, RESTART_PAUSE);
             }
             State::Starting(started) => match started.take() {
-                Some(Ok(node)) => self.mount(index, node),
+                Some(Ok(mounted)) => self.mount(index, mounted),
                 Some(Err(error)) => self.failed_to_start(index, &error),
                 None => {}
             },
@@ -375,11 +417,11 @@ impl Studio {
         }
     }
 
-    fn mount(&mut self, index: usize, node: Node) {
+    fn mount(&mut self, index: usize, (node, linux): Mounted) {
         let (host, stopwatch) = (self.stations[index].host.clone(), Rc::new(self.world.stopwatch()));
         let mount = SimulatedMount { host, client: client::Client::of(&node), stopwatch };
         tracing::info!(index, node = %node.view().replica(), "up");
-        self.stations[index].state = State::Up { node, mount, workers: Vec::new() };
+        self.stations[index].state = State::Up { node, mount, linux, workers: Vec::new() };
         self.start_workers(index);
     }
 
