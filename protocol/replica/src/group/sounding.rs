@@ -20,6 +20,7 @@ use std::time::Duration;
 
 use futures::future::join_all;
 use larkfs_base::ReplicaId;
+use larkfs_host::rpc::CallError;
 
 use super::Replica;
 use crate::driver::{Input, Node};
@@ -29,7 +30,10 @@ use crate::{Batch, RaftGroup};
 
 const PAUSE_MIN: Duration = Duration::from_millis(40);
 const PAUSE_MAX: Duration = Duration::from_millis(600);
-const ANSWER_TIME_MAX: Duration = Duration::from_secs(2);
+/// One sick peer must not hold up a round for long. But where every answer is later than this, no round would ever bring a
+/// floor, so the limit doubles after each that has brought none for lack of time.
+const ANSWER_TIME_MIN: Duration = Duration::from_secs(2);
+const ANSWER_TIME_MAX: Duration = Duration::from_secs(32);
 const PROOF_TIME_MAX: Duration = Duration::from_secs(1);
 /// A fence spoils an election that is under way, so that gets a chance first. Safety does not depend on this.
 const FENCE_AFTER: Duration = Duration::from_secs(1);
@@ -113,6 +117,8 @@ struct Round {
     replies: BTreeMap<ReplicaId, Option<Sounding>>,
     /// Of the longest log, this replica's included: the changes of members may be among what it has forgotten.
     longest: Sounding,
+    /// Whether a peer that is alive has not answered in time.
+    has_run_out: bool,
 }
 
 impl Round {
@@ -155,8 +161,8 @@ pub async fn keep_sounding(node: Rc<Node>, group: RaftGroup) {
     let (host, is_copy) = (node.host(), node.store.origin == Origin::Copied);
     let (mut pause, mut stuck_since, mut has_warned) = (PAUSE_MIN, host.now(), false);
     let (mut voters, mut heard_at, mut fence) = (BTreeSet::new(), BTreeMap::new(), 0);
-    let mut missed_since = BTreeMap::new();
-    while let Some(round) = sound(&node, group, voters, pause > PAUSE_MIN, fence).await {
+    let (mut missed_since, mut limit) = (BTreeMap::new(), ANSWER_TIME_MIN);
+    while let Some(round) = sound(&node, group, voters, pause > PAUSE_MIN, fence, limit).await {
         let now = host.now();
         voters = round.other_voters();
         let (heard, silent): (Vec<_>, Vec<_>) = voters.iter().partition(|&&it| round.answer(it).is_some());
@@ -184,7 +190,11 @@ pub async fn keep_sounding(node: Rc<Node>, group: RaftGroup) {
             && stuck >= TRUSTED_AFTER
             && !silent.iter().any(|it| heard_at.contains_key(it));
         let is_witnessed = round.knows_voters() && (is_unanimous || round.is_covered(|it| it.is_fenced));
-        if proven.is_some() || is_witnessed || is_trusted {
+        let has_floor = proven.is_some() || is_witnessed || is_trusted;
+        if round.has_run_out && !has_floor {
+            limit = ANSWER_TIME_MAX.min(limit * 2);
+        }
+        if has_floor {
             node.agenda.push(group, Input::Floor(proven.unwrap_or(round.floor())));
             pause = PAUSE_MAX;
         } else if fence == 0 && stuck >= FENCE_AFTER && round.is_covered(|_| true) {
@@ -217,20 +227,22 @@ async fn sound(
     mut others: BTreeSet<ReplicaId>,
     insists: bool,
     fence: u64,
+    limit: Duration,
 ) -> Option<Round> {
     others.extend(node.replica(group)?.borrow().probation.callers());
     let own = describe(&node.store.log(group)?.borrow(), node.me);
     others.extend(own.voters.iter().flatten());
     others.extend(named_by_map(node, group).into_iter().flatten());
     others.remove(&node.me);
-    let ask = async |to: ReplicaId| {
-        let request = Sound { group, to, insists, fence };
-        let answer = node.rpc.call(to.node, &request, ANSWER_TIME_MAX).await.ok()?.ok()?;
-        answer.as_ref().is_none_or(|it| it.floor.is_plausible()).then_some((to, answer))
-    };
-    let replies: BTreeMap<_, _> = join_all(others.into_iter().map(ask)).await.into_iter().flatten().collect();
+    let ask =
+        async |to: ReplicaId| (to, node.rpc.call(to.node, &Sound { group, to, insists, fence }, limit).await);
+    let outcomes = join_all(others.into_iter().map(ask)).await;
+    let has_run_out = outcomes.iter().any(|(_, outcome)| matches!(outcome, Err(CallError::TimedOut)));
+    let mut replies: BTreeMap<_, _> =
+        outcomes.into_iter().filter_map(|(to, outcome)| Some((to, outcome.ok()?.ok()?))).collect();
+    replies.retain(|_, answer| answer.as_ref().is_none_or(|it| it.floor.is_plausible()));
     // A replica that has been dropped knows no voters.
     let logs = replies.values().flatten().filter(|answer| !answer.voters[0].is_empty());
     let longest = logs.chain([&own]).max_by_key(|log| log.floor.last)?.clone();
-    Some(Round { me: node.me, replies, longest })
+    Some(Round { me: node.me, replies, longest, has_run_out })
 }

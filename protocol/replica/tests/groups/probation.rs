@@ -257,3 +257,15 @@ fn even_if_that_leader_is_no_longer_wanted() {
     cluster.settle(SHARD, ms(10_000));
     cluster.assert_falls_silent();
 }
+
+/// Found by the simulator: every answer came just after its question had been given up.
+#[test]
+fn a_group_starts_after_a_power_cut_although_every_answer_takes_seconds() {
+    for missing in [0, 2] {
+        let mut cluster = Cluster::with_shard(5, 5);
+        cluster.computers.iter().for_each(Computer::lose_power);
+        cluster.computers.iter().for_each(|it| it.set_connection_delay(ms(800)));
+        (missing..5).for_each(|node| cluster.restart(node));
+        cluster.wait(ms(90_000), || cluster.terms_led() > 1);
+    }
+}
