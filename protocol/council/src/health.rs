@@ -155,8 +155,15 @@ impl Progress {
 }
 
 const RIVALS: &str = "machines that were given up have run as a cluster of their own";
+const UNMANAGED: &str =
+    "shards have no manager: their files wait. If that lasts after a restore, run `larkfs accept-loss`";
 
 impl Health {
+    /// For shards of which most replicas are up.
+    pub(crate) fn note_unmanaged(&mut self, shards: usize) {
+        self.raise(Verdict::Unavailable, format!("{shards} {UNMANAGED}"));
+    }
+
     pub(crate) fn note_rivals(&mut self, rivals: &[SocketAddr]) {
         let rivals = Vec::from_iter(rivals.iter().map(ToString::to_string)).join(", ");
         let concern = format!(
@@ -166,9 +173,9 @@ impl Health {
         self.raise(Verdict::Unavailable, concern);
     }
 
-    /// Whether the chair has lately heard a node of a rival.
-    pub fn names_rivals(&self) -> bool {
-        self.concerns.iter().any(|concern| concern.starts_with(RIVALS))
+    /// Whether the chair has lately heard a node of a rival, or misses the manager of a shard that has its majority.
+    pub fn may_need_refounding(&self) -> bool {
+        self.concerns.iter().any(|concern| concern.starts_with(RIVALS) || concern.ends_with(UNMANAGED))
     }
 
     pub(crate) fn of(map: &ClusterMap, progress: &Progress) -> Health {

@@ -113,7 +113,7 @@ impl Local {
     async fn renew(self: Rc<Self>) {
         let (host, renewal) = (self.host(), &self.renewal);
         let (mut digested, mut digesting) = (0, (0, host.now()));
-        let mut search_at = host.now() + RETRY_INTERVAL;
+        let (mut search_at, mut doubt_at) = (host.now() + RETRY_INTERVAL, host.now() + TERM);
         loop {
             let (prompted, sent) = (renewal.prompt.notified(), host.now());
             if sent - digesting.1 >= DIGESTION_TIME {
@@ -122,6 +122,12 @@ impl Local {
             self.send_round(sent, digested);
             if renewal.chair_heard.get().is_none_or(|heard| sent - heard > CHAIR_SILENCE_MAX) {
                 self.replicas.complain(RaftGroup::Council);
+            }
+            // The others elect successors once this lease has ended. An idle leader would never notice, and would go on
+            // with its transactions. So each asks its followers, and steps down unless most of them still follow.
+            if self.view.valid_lease().is_none() && sent >= doubt_at {
+                doubt_at = sent + TERM;
+                self.replicas.led().into_iter().for_each(|group| self.replicas.complain(group));
             }
             if renewal.holder.borrow().is_in_touch(sent) {
                 search_at = sent + TERM;

@@ -33,8 +33,8 @@ const LEAVING_TIME_MAX: Duration = Duration::from_secs(4);
 const HAND_OVER_TIME_MAX: Duration = Duration::from_secs(1);
 /// Calls that were sent before the others heard of the stop are still answered.
 const LINGER_TIME: Duration = Duration::from_millis(100);
-const RIVAL_WAIT_MAX: Duration = Duration::from_secs(60);
-const RIVAL_PAUSE: Duration = Duration::from_secs(1);
+const REFOUNDING_WAIT_MAX: Duration = Duration::from_secs(60);
+const REFOUNDING_PAUSE: Duration = Duration::from_secs(1);
 
 #[derive(Debug, Clone)]
 pub struct Config {
@@ -171,6 +171,7 @@ impl Node {
     /// Like [`refound`], but while status names a rival it waits until that can be taken in, or is no longer heard.
     ///
     /// A rival is named from its first word on, and may then still be opening its disk, or have yet to stop.
+    /// It likewise waits until a shard with no manager has elected one, or has shown that it cannot.
     pub async fn refound(
         &self,
         gone: &[String],
@@ -179,12 +180,12 @@ impl Node {
         let (rpc, host) = (self.0.view.rpc(), self.0.view.host());
         let began = host.now();
         loop {
-            let is_rival_named = self.0.membership.health().await.names_rivals();
+            let may_be_needed = self.0.membership.health().await.may_need_refounding();
             let refounding = refound(rpc, gone, is_confirmed).await?;
-            if refounding.is_some() || !is_rival_named || host.now() - began >= RIVAL_WAIT_MAX {
+            if refounding.is_some() || !may_be_needed || host.now() - began >= REFOUNDING_WAIT_MAX {
                 return Ok(refounding);
             }
-            host.sleep(RIVAL_PAUSE).await;
+            host.sleep(REFOUNDING_PAUSE).await;
         }
     }
 

@@ -115,6 +115,8 @@ pub struct Node {
     pub on_apply: RefCell<Vec<(RaftGroup, Rc<OnApply>)>>,
     pub on_leadership: RefCell<Vec<Rc<OnLeadership>>>,
     pub laggards_changed: Signal,
+    /// Notified when the node gets a replica of a group of which it had none.
+    pub gained: Signal,
     /// Notified after each pass.
     pub passed: Signal,
     awaiting_sync: RefCell<BTreeSet<RaftGroup>>,
@@ -159,6 +161,7 @@ impl Node {
             on_apply: RefCell::default(),
             on_leadership: RefCell::default(),
             laggards_changed: Signal::default(),
+            gained: Signal::default(),
             passed: Signal::default(),
             awaiting_sync: RefCell::default(),
             missing: RefCell::default(),
@@ -246,7 +249,10 @@ impl Node {
 
     fn adopt(&self, group: RaftGroup, replica: Replica) {
         self.missing.borrow_mut().remove(&group);
-        self.replicas.borrow_mut().insert(group, Rc::new(RefCell::new(replica)));
+        let replaced = self.replicas.borrow_mut().insert(group, Rc::new(RefCell::new(replica)));
+        if replaced.is_none() {
+            self.gained.notify();
+        }
         self.agenda.wake(group);
     }
 
@@ -279,8 +285,7 @@ impl Node {
     fn take(&self, group: RaftGroup, input: Input) {
         match (self.replica(group), input) {
             (Some(replica), Input::Letter(_, Letter::Dismiss { at })) => {
-                // A longer log may hold what it has acknowledged since being taken back in.
-                if at.is_plausible() && replica.borrow().last() <= at {
+                if replica.borrow().accepts_dismissal(at) {
                     self.replicas.borrow_mut().remove(&group);
                     self.store.record(group, Step::Drop { at });
                     tracing::debug!(%group, "dropped a replica");

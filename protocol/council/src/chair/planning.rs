@@ -266,9 +266,7 @@ impl Chair {
             let is_overdue =
                 self.plans.borrow().unmanaged_since.is_some_and(|since| now - since >= ELECTION_TIME_MAX);
             if is_overdue && progress.shards_unmanaged > 0 && health.verdict < Verdict::Unavailable {
-                let count = progress.shards_unmanaged;
-                health
-                    .raise(Verdict::Unavailable, format!("{count} shards have no manager: their files wait"));
+                health.note_unmanaged(progress.shards_unmanaged);
             }
             if let rivals @ [_, ..] = &self.local.contacts.rivals()[..] {
                 health.note_rivals(rivals);

@@ -112,3 +112,18 @@ fn its_word_is_not_taken_that_nothing_is_lost() {
         assert!(scene.shards_of_old_manager() < managed, "command {number}");
     }
 }
+
+/// What it sends still arrives, so the requests of its transactions would hold up other shards for as long as the fault lasts.
+#[test]
+fn an_idle_manager_that_hears_nobody_ends_its_terms_soon_after_its_lease() {
+    let studio = Studio::up(1, 6);
+    studio.run_for(seconds(10.0));
+    let deaf = (1..6).find(|index| !studio.seats(0).contains(index)).unwrap();
+    let (computer, meters) = (&studio.computers[deaf], studio.computers[deaf].host());
+    let step_downs = || meters.meters().read().counters.get("replica_step_downs").copied().unwrap_or(0);
+    let (managed, before) = (studio.node(deaf).view().report().shards_managed, step_downs());
+    assert!(managed > 0);
+    (0..6).filter(|&it| it != deaf).for_each(|it| studio.world.cut_one_way(&studio.computers[it], computer));
+    studio.run_for(seconds(4.5));
+    assert_eq!(step_downs() - before, u64::from(managed));
+}

@@ -22,6 +22,7 @@ mod rivals;
 mod room;
 mod scale;
 mod sickness;
+mod snapshots_in_turn;
 mod status;
 mod studio;
 mod times;

@@ -340,15 +340,13 @@ impl Replica {
 
     /// A replica that may be out of the group, and cannot find out by standing, asks.
     fn say_hello(&mut self, now: Instant) -> Option<Instant> {
-        let wanted = self.wanted();
-        let is_unwanted = !wanted.is_empty() && !wanted.contains(&self.node.me);
-        if !is_unwanted && (self.leader_hint().is_some() || self.raft.promotable()) {
+        if !self.is_unwanted() && (self.leader_hint().is_some() || self.raft.promotable()) {
             return None;
         }
         if now >= self.election.next_hello {
             self.election.next_hello = now + HELLO_GAP;
             let peers: BTreeSet<_> =
-                self.log.borrow().head.members.all().chain(wanted.iter().copied()).collect();
+                self.log.borrow().head.members.all().chain(self.wanted().iter().copied()).collect();
             peers.into_iter().for_each(|peer| self.send(peer, Letter::Hello));
         }
         Some(self.election.next_hello)
