@@ -46,6 +46,7 @@ impl Store {
     pub(crate) async fn holdings(self, Holds { fragments, depth }: Holds) -> Holdings {
         let mut held = Vec::new();
         for fragment in fragments.into_iter().filter(|&fragment| self.has(fragment)) {
+            self.read_if_unread(fragment).await;
             let is_doubted = depth == Depth::Contents || self.0.damage.includes(fragment);
             held.push((fragment, if is_doubted { self.bad_blocks(fragment).await } else { Vec::new() }));
         }

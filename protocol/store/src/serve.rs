@@ -104,6 +104,9 @@ impl Store {
         Lacking { map_version, mut fragments, mend }: Lacking,
     ) -> Result<Vec<Fragment>, StaleGroup> {
         self.catch_up(|map| map.version >= map_version).await?;
+        for &fragment in &fragments {
+            self.read_if_unread(fragment).await;
+        }
         fragments.retain(|&fragment| {
             !self.has(fragment) || !self.owns(fragment) || self.0.damage.includes(fragment)
         });

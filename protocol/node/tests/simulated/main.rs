@@ -26,3 +26,4 @@ mod snapshots_in_turn;
 mod status;
 mod studio;
 mod times;
+mod torn_backups;

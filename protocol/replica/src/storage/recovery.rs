@@ -7,7 +7,7 @@ use std::io;
 use std::sync::Arc;
 
 use larkfs_base::codec;
-use larkfs_host::disk::{COPY_MARK, Disk, FRAGMENTS, File, Provenance, is_full};
+use larkfs_host::disk::{COPY_MARK, Disk, FRAGMENTS, File, Provenance};
 
 use super::database::{Checkpoint, Database, Loaded, Summary};
 use super::log::Record;
@@ -173,12 +173,8 @@ pub fn ask_for_check(disk: &dyn Disk) {
     let _ = disk.open(CHECK_WANTED).and_then(|_| disk.sync_names());
 }
 
-/// A node must start even if its disk has no room for another name. Only the scrub then reads its fragments.
 fn mark_as_copy(disk: &dyn Disk) -> io::Result<()> {
-    match disk.open(COPY_MARK).and_then(|_| disk.sync_names()) {
-        Err(error) if is_full(&error) => Ok(()),
-        outcome => outcome,
-    }
+    disk.open(COPY_MARK).and_then(|_| disk.sync_names())
 }
 
 fn read_whole(file: &dyn File) -> Result<Vec<u8>, OpenError> {
