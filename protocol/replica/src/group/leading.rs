@@ -9,7 +9,7 @@ use std::time::Duration;
 use larkfs_base::{Instant, ReplicaId};
 use larkfs_host::Task;
 use raft::ProgressState;
-use raft::eraftpb::{Message, MessageType};
+use raft::eraftpb::{EntryType, Message, MessageType};
 
 use super::Replica;
 use super::steering::Steering;
@@ -128,8 +128,8 @@ impl Replica {
         match change {
             Change::Remove(replica) if replica == self.node.me => return self.step_down(),
             Change::Remove(replica) => drop(leading.followers.remove(&replica)),
-            Change::AddLearner(replica) | Change::Promote(replica) if replica != self.node.me => {
-                leading.followers.entry(replica).or_default();
+            _ if change.subject() != self.node.me => {
+                _ = leading.followers.entry(change.subject()).or_default()
             }
             _ => {}
         }
@@ -184,7 +184,17 @@ impl Replica {
     }
 
     pub(super) fn append(&mut self, payloads: impl IntoIterator<Item = Payload>) {
-        let entries = payloads.into_iter().map(|payload| Entry { term: 0, payload }.to_raft(0)).collect();
+        let is_joint = self.log.borrow().head.members.replacement.is_some();
+        let entries = payloads.into_iter().map(|payload| {
+            // In a joint configuration, the library drops any change but one that it takes for the way out.
+            let is_way_out = is_joint && matches!(payload, Payload::Change(_));
+            let mut entry = Entry { term: 0, payload }.to_raft(0);
+            if is_way_out {
+                entry.entry_type = EntryType::EntryConfChangeV2;
+            }
+            entry
+        });
+        let entries = entries.collect();
         if self
             .raft
             .step(Message { msg_type: MessageType::MsgPropose, entries, ..Default::default() })

@@ -105,7 +105,7 @@ fn describe(log: &Log, me: ReplicaId) -> Sounding {
     let last = log.position(log.head.commit).filter(|_| !log.may_stand(me)).unwrap_or(log.last());
     Sounding {
         floor: Floor { term: log.head.ballot.term, last },
-        voters: [log.head.members.voters.clone(), log.latest_members().voters],
+        members: [log.head.members.clone(), log.latest_members()],
         ..Sounding::default()
     }
 }
@@ -131,7 +131,13 @@ impl Round {
     }
 
     fn other_voters(&self) -> BTreeSet<ReplicaId> {
-        self.longest.voters.iter().flatten().copied().filter(|&voter| voter != self.me).collect()
+        self.longest
+            .members
+            .iter()
+            .flat_map(|it| &it.voters)
+            .copied()
+            .filter(|&voter| voter != self.me)
+            .collect()
     }
 
     /// Not if somebody was dropped beyond the end of the longest log.
@@ -140,9 +146,7 @@ impl Round {
     }
 
     fn has_majority(&self, counts: impl Fn(ReplicaId) -> bool) -> bool {
-        let is_majority =
-            |voters: &BTreeSet<_>| 2 * voters.iter().filter(|&&voter| counts(voter)).count() > voters.len();
-        self.longest.voters.iter().any(is_majority)
+        self.longest.members.iter().any(|members| members.has_majority(&counts))
     }
 
     /// Whether every majority has a witness whose answer passes `test`.
@@ -231,7 +235,7 @@ async fn sound(
 ) -> Option<Round> {
     others.extend(node.replica(group)?.borrow().probation.callers());
     let own = describe(&node.store.log(group)?.borrow(), node.me);
-    others.extend(own.voters.iter().flatten());
+    others.extend(own.members.iter().flat_map(|it| &it.voters));
     others.extend(named_by_map(node, group).into_iter().flatten());
     others.remove(&node.me);
     let ask =
@@ -242,7 +246,7 @@ async fn sound(
         outcomes.into_iter().filter_map(|(to, outcome)| Some((to, outcome.ok()?.ok()?))).collect();
     replies.retain(|_, answer| answer.as_ref().is_none_or(|it| it.floor.is_plausible()));
     // A replica that has been dropped knows no voters.
-    let logs = replies.values().flatten().filter(|answer| !answer.voters[0].is_empty());
+    let logs = replies.values().flatten().filter(|answer| !answer.members[0].voters.is_empty());
     let longest = logs.chain([&own]).max_by_key(|log| log.floor.last)?.clone();
     Some(Round { me: node.me, replies, longest, has_run_out })
 }

@@ -3,7 +3,7 @@
 //! A newcomer joins as a learner and votes only once it has caught up. A voter that is up leaves only
 //! after its successor votes, and only if those who remain answer, with one to spare if any is silent.
 //! One that is away may leave sooner, but only if three remain and that helps to make the majority smaller.
-//! One that is gone for good leaves before.
+//! So may one that is gone for good. Among an odd number, a successor first votes [jointly](crate::members) with the one that leaves.
 //! A leaving voter's copy goes last of all: a replica learns that a change is committed only from later
 //! messages, so until a majority has synced an entry that follows the change, an election may still
 //! need the voter that left.
@@ -17,7 +17,7 @@ use larkfs_base::{Bytes, Instant, ReplicaId};
 use super::Replica;
 use super::leading::Follower;
 use crate::RaftGroup;
-use crate::members::{Change, Members, Presence, raft_id};
+use crate::members::{Change, Members, Presence, Replacement, raft_id};
 use crate::storage::Payload;
 use crate::wire::Letter;
 
@@ -89,9 +89,11 @@ enum Plan<T> {
 impl Replica {
     pub(super) fn describe_voters(&self) {
         if let Some(leader) = self.leader() {
-            let (voters, wanted) = (&self.log.borrow().head.members.voters, self.wanted());
-            let settled =
-                voters.len() == wanted.len() && wanted.iter().all(|replica| voters.contains(replica));
+            let Members { voters, replacement, .. } = &self.log.borrow().head.members;
+            let wanted = self.wanted();
+            let settled = replacement.is_none()
+                && voters.len() == wanted.len()
+                && wanted.iter().all(|replica| voters.contains(replica));
             leader.describe(voters.iter().copied(), settled);
         }
     }
@@ -187,30 +189,32 @@ impl Replica {
             let follower = self.leading.as_ref().and_then(|leading| leading.followers.get(&member));
             follower.is_some_and(|it| it.must_start_afresh)
         };
-        let mut steps: Vec<_> =
-            members.all().filter(|&it| must_start_afresh(it)).map(Change::Remove).collect();
-        for &replica in wanted.iter().filter(|&&it| !members.voters.contains(&it) && self.node.is_live(it)) {
-            if !members.contains(replica) {
-                return Plan::Do(Change::AddLearner(replica));
-            }
-            steps.push(Change::Promote(replica));
-        }
-        let has_successor = members.learners.iter().any(|&learner| self.has_caught_up(learner, now));
         let is_unwanted = |voter: &ReplicaId| !wanted.contains(voter) && *voter != self.node.me;
         let unwanted = |presence: Presence| {
             let voters = members.voters.iter().copied().filter(is_unwanted);
             voters.filter(move |&voter| self.node.presence(voter) == presence)
         };
+        let is_odd = members.voters.len() % 2 == 1;
+        let mut leaving = [Presence::Gone, Presence::Away, Presence::Live].into_iter().flat_map(unwanted);
+        let leaving = leaving.next().or(self.is_unwanted().then_some(self.node.me)).filter(|_| is_odd);
+        let mut steps: Vec<_> =
+            members.all().filter(|&it| must_start_afresh(it)).map(Change::Remove).collect();
+        for &successor in wanted.iter().filter(|&&it| !members.voters.contains(&it) && self.node.is_live(it))
+        {
+            if !members.contains(successor) {
+                return Plan::Do(Change::AddLearner(successor));
+            }
+            let replacement = leaving.map(|leaving| Replacement { leaving, successor });
+            steps.push(replacement.map_or(Change::Promote(successor), Change::Replace));
+        }
         // Two voters cannot outlive the loss of a disk. Three can, as soon as the one that is away answers.
         let has_enough = members.voters.len() > wanted.len().min(3);
         // Nor can four outlive two, and they need as many votes as five. So a lone one that is away waits for its successor.
-        let is_odd = members.voters.len() % 2 == 1;
         let stays = is_odd && members.voters.len() <= wanted.len() && unwanted(Presence::Away).count() == 1;
         if has_enough && !stays {
             steps.splice(..0, unwanted(Presence::Away).map(Change::Remove));
         }
-        // One that is gone is no use. Beside its successor, it would make the majority depend on that too.
-        if has_enough || has_successor {
+        if has_enough {
             steps.splice(..0, unwanted(Presence::Gone).map(Change::Remove));
         }
         if members.voters.len() > wanted.len() {
@@ -218,19 +222,28 @@ impl Replica {
             up.sort_by_key(|&voter| self.is_fresh(voter, now));
             steps.extend(up.into_iter().map(Change::Remove));
         }
+        // A replacement ends with one of its two, or with both. Only then may another voter come or go.
+        if let Some(replacement) = members.replacement {
+            let (both, keep_both) = (replacement.both(), Change::Promote(replacement.successor));
+            let is_needless = both.iter().all(|voter| wanted.contains(voter));
+            let is_in_the_way = steps.extract_if(.., |step| !both.contains(&step.subject())).count() > 0;
+            steps.extend((is_needless || is_in_the_way).then_some(keep_both));
+        }
 
         let is_ready = |&change: &Change| {
-            let voters = members.after(change).voters;
+            let after @ Members { voters, .. } = &members.after(change);
             let fresh = voters.iter().filter(|&&voter| self.is_fresh(voter, now)).count();
             let majority = voters.len() / 2 + 1;
             match change {
-                Change::Promote(learner) if !self.has_caught_up(learner, now) => false,
+                _ if voters.len() > members.voters.len() && !self.has_caught_up(change.subject(), now) => {
+                    false
+                }
                 // Giving up a voter that answers must leave one to spare, unless all the rest answer.
                 // One that can take no entries is no loss.
                 Change::Remove(voter) if self.is_fresh(voter, now) && !must_start_afresh(voter) => {
                     fresh > majority || fresh == voters.len()
                 }
-                _ => fresh >= majority,
+                _ => after.has_majority(|voter| self.is_fresh(voter, now)),
             }
         };
         match steps.iter().copied().find(is_ready) {
