@@ -111,8 +111,8 @@ impl Operator {
                 Condition::Safe => {}
                 condition => {
                     if condition == Condition::Dangling && removes_dangling {
-                        // No inode number is used twice, so it will never lead anywhere. Nor can a user remove it.
-                        self.set_name(&Link { dir: place.dir, name: name.clone() }, Some(entry), None)
+                        // No user can remove it.
+                        self.remove_dangling_name(&Link { dir: place.dir, name: name.clone() }, entry)
                             .await?;
                     }
                     checked.findings.push(Finding { name, entry, condition });

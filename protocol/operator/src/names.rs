@@ -5,11 +5,12 @@
 //! of them with all inodes (`compare`), and mends what differs (`mend`), until it finds nothing more. Users go on working
 //! meanwhile, but no orphan is deleted.
 //!
-//! A name without an inode is left alone. It is the only trace of a lost file, so `accept-loss` reports it and removes it.
+//! A name without an inode is left alone. It is the only trace of a lost file, so `accept-loss` reports it and removes it (`withheld`).
 
 mod calls;
 mod compare;
 mod mend;
+mod withheld;
 
 use std::time::Duration;
 
@@ -17,6 +18,7 @@ use futures::{StreamExt, TryStreamExt, stream};
 use larkfs_base::Ino;
 use larkfs_host::rpc::{Method, Request, Service};
 use larkfs_map::Petition;
+use larkfs_meta::Refusal;
 use serde::{Deserialize, Serialize};
 
 use crate::{CALL_TIME_MAX, Operator, OperatorError};
@@ -70,6 +72,7 @@ impl Operator {
 
     pub(crate) fn start_mending_names(&self) {
         self.serve_name_calls();
+        self.serve_withheld_names();
         let mendings = self.mendings.clone();
         self.view.rpc().serve(move |_, AskMendings| std::future::ready(mendings.borrow().clone()));
         self.view.host().spawn(self.clone().mend_names_when_doubted());
@@ -96,6 +99,11 @@ impl Operator {
 
     /// One comparison can miss an inode whose names change just then, so there are at least two.
     async fn mend_all_names(&self) -> Result<(), OperatorError> {
+        match self.put_back_withheld_names().await {
+            // Deleting must work again before there can be room. The records stay until names are next compared.
+            Ok(()) | Err(OperatorError::Refused(Refusal::NoSpace)) => {}
+            Err(error) => return Err(error),
+        }
         let mut is_first = true;
         loop {
             let mends = stream::iter(self.compare_names().await?).map(|case| self.mend(case));

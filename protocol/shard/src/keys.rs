@@ -100,6 +100,16 @@ pub(crate) fn last_name(ino: Ino) -> Key<Link> {
     Key::new(b'N').number(ino.0)
 }
 
+/// Those of all directories.
+pub(crate) fn all_withheld() -> Key<(Link, Entry)> {
+    Key::new(b'g')
+}
+
+/// A name that was removed while its inode's shard had no copy.
+pub(crate) fn withheld(link: &Link, entry: Entry) -> Key<(Link, Entry)> {
+    all_withheld().number(entry.ino.0).number(link.dir.0).bytes(link.name.as_bytes())
+}
+
 pub(crate) fn entry(dir: Ino, name: &Name) -> Key<Entry> {
     entries(dir).bytes(name.as_bytes())
 }

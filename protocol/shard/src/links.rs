@@ -3,6 +3,8 @@
 //! A name and its inode may be in different shards, and those may go on from copies of different ages. So an inode
 //! remembers the last name that it was made with or moved to, by which it can be put back if it is left without any.
 //! A file in the shard of its directory needs no such record, because the two are always of one age.
+//!
+//! An inode knows nothing of its further names. So one that is removed because its inode's shard is missing is only *withheld*.
 
 use larkfs_base::Ino;
 use larkfs_meta::{Attr, Entry, Kind, Name};
@@ -33,6 +35,11 @@ impl State<'_> {
         self.scan(keys::inode(from), limit)
     }
 
+    pub fn withheld_names(self, after: Option<&(Link, Entry)>, limit: usize) -> Vec<(Link, Entry)> {
+        let from = after.map(|(link, entry)| keys::withheld(link, *entry).successor());
+        self.scan(from.unwrap_or_else(keys::all_withheld), limit)
+    }
+
     /// Only a hint: the name may have been removed since.
     pub fn last_name(self, ino: Ino) -> Option<Link> {
         self.get(keys::last_name(ino))
@@ -45,6 +52,14 @@ impl Draft<'_> {
             self.put(keys::last_name(attr.ino), link);
         } else if attr.version > 0 {
             self.delete(keys::last_name(attr.ino));
+        }
+    }
+
+    /// Changes only the record, and not the directory.
+    pub fn set_withheld(&mut self, link: &Link, entry: Entry, is_withheld: bool) {
+        match is_withheld {
+            true => self.put(keys::withheld(link, entry), &(link.clone(), entry)),
+            false => self.delete(keys::withheld(link, entry)),
         }
     }
 

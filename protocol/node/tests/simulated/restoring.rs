@@ -257,6 +257,13 @@ fn what_lay_below_a_lost_shard_stays_within_reach_and_the_rest_returns_with_its_
                 let dir = make_directory(&client, top, &format!("shot {number}")).await;
                 below.push((number, save(&client, dir, "scene", FILE_BYTES).await));
             }
+            // As Git names its objects. The inode does not know such a name.
+            let object = save(&client, top, "draft", FILE_BYTES).await;
+            for number in 0..4 {
+                let dir = make_directory(&client, Ino::ROOT, &format!("objects {number}")).await;
+                client.link(object, dir, b"object").await.unwrap();
+            }
+            client.unlink(top, b"draft").await.unwrap();
             (save(&client, top, "plate", 300 * KIB).await, below)
         });
         studio.run_for(seconds(6.0));

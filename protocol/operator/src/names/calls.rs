@@ -13,7 +13,7 @@ use crate::{Operator, OperatorError};
 
 pub(super) const RECORDS_PER_PAGE: usize = 512;
 
-type Reply<T> = Result<Result<T, Refusal>, Redirect>;
+pub(super) type Reply<T> = Result<Result<T, Refusal>, Redirect>;
 
 #[derive(Serialize, Deserialize)]
 pub(super) struct ListLinks {
@@ -138,12 +138,12 @@ impl Operator {
     }
 }
 
-async fn read<T>(manager: Rc<Manager>, read: impl Fn(State<'_>) -> T) -> Reply<T> {
+pub(super) async fn read<T>(manager: Rc<Manager>, read: impl Fn(State<'_>) -> T) -> Reply<T> {
     manager.catch_up().await?;
     Ok(Ok(manager.applied(read).await))
 }
 
-async fn change(
+pub(super) async fn change(
     manager: Rc<Manager>,
     now: Timestamp,
     plan: impl Fn(&mut Draft<'_>) -> Result<(), Obstacle>,

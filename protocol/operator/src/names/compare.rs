@@ -139,7 +139,7 @@ impl Operator {
     }
 
     /// It fails once another node has become the mender.
-    async fn in_each_shard(
+    pub(super) async fn in_each_shard(
         &self,
         work: impl AsyncFn(ShardId) -> Result<(), OperatorError>,
     ) -> Result<(), OperatorError> {
@@ -153,7 +153,11 @@ impl Operator {
     }
 
     /// One late answer must not undo all the reading before it, or a large tree would never be finished.
-    async fn read_page<R, T>(&self, shard: ShardId, request: impl Fn(bool) -> R) -> Result<T, OperatorError>
+    pub(super) async fn read_page<R, T>(
+        &self,
+        shard: ShardId,
+        request: impl Fn(bool) -> R,
+    ) -> Result<T, OperatorError>
     where
         R: Request<Reply = Result<Result<T, Refusal>, Redirect>>,
     {
