@@ -8,6 +8,7 @@
 //! remembered. Two maps whose latest partings are unknown to each other are *rivals*.
 
 use larkfs_base::Timestamp;
+use larkfs_host::rpc::ReignId;
 use serde::{Deserialize, Serialize};
 
 /// The past of a map, as far back as it is remembered.
@@ -37,6 +38,12 @@ pub struct Reign {
     pub began: Timestamp,
     /// Drawn at random.
     pub tag: u32,
+}
+
+impl Reign {
+    pub fn id(self) -> ReignId {
+        ReignId { from: self.from, tag: self.tag }
+    }
 }
 
 /// Names one map among all that any council of a cluster has written. The default stands for no map.
@@ -81,8 +88,14 @@ impl Lineage {
         self.reigns.drain(..self.reigns.len().saturating_sub(Lineage::REIGNS_MAX));
     }
 
-    fn reign_at(&self, version: u64) -> Option<Reign> {
-        self.reigns.iter().rev().find(|reign| reign.from <= version).copied()
+    /// `None` if that is no longer remembered.
+    pub fn reign_at(&self, version: u64) -> Option<Reign> {
+        self.reigns[..self.reigns.partition_point(|reign| reign.from <= version)].last().copied()
+    }
+
+    /// Whether the map that has this lineage and `version` shows that `reign` belongs to another history.
+    pub fn excludes(&self, version: u64, reign: ReignId) -> bool {
+        reign.from <= version && self.reign_at(reign.from).is_some_and(|own| own.id() != reign)
     }
 
     /// Of the map that has this lineage and `version`.

@@ -3,19 +3,21 @@
 //! Old disks that hold most of the seats of their time start by themselves, if nobody who knows better is up. Their
 //! council has forgotten all that came later, and would tell the sound nodes that they are no members. So every hello
 //! carries the caller's [lineage](larkfs_map::Lineage). Where two have forked, neither believes the other, and the side
-//! that was rolled back stops.
+//! that was rolled back stops. Until it has, neither hears the other: every message names the reign in which its sender got its lease.
 //!
-//! A cluster that was restored as a whole does not stop for a backup or a drained disk, though. It *overrules* that disk, which
-//! is left behind as it is.
+//! A cluster that was restored as a whole takes no notice of a later backup or drained disk, though. Once it works, it
+//! *overrules* that disk, which is left behind as it is.
 
+use std::cell::Cell;
 use std::collections::BTreeSet;
+use std::net::SocketAddr;
 use std::rc::Rc;
 use std::time::Duration;
 
 use futures::{StreamExt, stream};
-use larkfs_base::NodeId;
+use larkfs_base::{Instant, NodeId};
 use larkfs_host::rpc::Peer;
-use larkfs_map::{ClusterMap, Kinship, Mark, View};
+use larkfs_map::{ClusterMap, Kinship, Mark, Reign, View};
 
 use super::{Contacts, HELLO_TIME_MAX};
 use crate::calls::{Greeting, Hello};
@@ -47,6 +49,32 @@ impl Contacts {
         map.lineage.mark(map.version)
     }
 
+    /// Has this node's messages name the reign of its latest lease. Later ones would not do: another history could not tell
+    /// a reign that begins beyond its own last version from one that it has yet to hear of.
+    pub fn declare_reign(&self) {
+        self.rpc.set_reign(self.reign_of_lease(self.me.get()).map(Reign::id));
+    }
+
+    pub(super) fn reign_of_lease(&self, node: NodeId) -> Option<Reign> {
+        let map = self.latest_map();
+        map.lineage.reign_at(map.members.get(&node)?.lease_epoch)
+    }
+
+    /// The sender is also sent a hello, so that whichever of the two was rolled back stops.
+    pub(super) fn shut_out_forks(self: &Rc<Self>) {
+        let (contacts, next_hello) = (Rc::downgrade(self), Cell::new(Instant::default()));
+        self.rpc.shut_out_forks(move |from, reign| {
+            let Some(contacts) = contacts.upgrade() else { return false };
+            let (map, now) = (contacts.latest_map(), contacts.rpc.host().now());
+            let is_fork = map.lineage.excludes(map.version, reign);
+            if is_fork && now >= next_hello.get() {
+                next_hello.set(now + ANSWER_TIME);
+                contacts.rpc.cast_past_fence(Peer::Address(from), &contacts.hello());
+            }
+            is_fork
+        });
+    }
+
     /// Forgets the map and the council of a fork, so that any other is news.
     pub fn disown_past(&self) {
         self.saved_map.take();
@@ -56,6 +84,10 @@ impl Contacts {
     /// For a node on a backup or a drained disk. It must call [`Contacts::settle_offer`] before it starts its replicas.
     pub fn offer_to_yield(&self) {
         self.may_yield.set(true);
+    }
+
+    pub fn may_yield(&self) -> bool {
+        self.may_yield.get()
     }
 
     pub fn is_left_behind(&self) -> bool {
@@ -72,19 +104,37 @@ impl Contacts {
         self.is_left_behind()
     }
 
-    /// Whether this node's council works, and every member with duties has joined it since it was rolled back to before `at`.
+    /// Whether this node's history has left another, which reached `last_reign`, and every member with duties has joined it since.
     /// A council that has started from a few old disks by accident lacks the machines that have the later ones.
-    fn is_restored_whole(&self, at: u64) -> bool {
+    fn is_restored_whole(&self, own_kinship: Kinship, last_reign: Option<Reign>) -> bool {
         let map = self.latest_map();
-        let absent = map.members.iter().filter(|(_, member)| member.lease_epoch < at);
-        let absent: BTreeSet<_> = absent.map(|(&node, _)| node).collect();
-        self.has_lease() && without_duties(&map, absent.clone()) == absent
+        let restored_at = match own_kinship {
+            Kinship::RolledBack { at } => Some(at),
+            // Eras share no versions, so only clocks can tell. A wrong one leaves the backup waiting, as it is.
+            Kinship::Superseded => last_reign
+                .and_then(|last| map.lineage.reigns.iter().find(|own| own.began > last.began))
+                .map(|own| own.from),
+            _ => None,
+        };
+        restored_at.is_some_and(|at| {
+            let absent = map.members.iter().filter(|(_, member)| member.lease_epoch < at);
+            let absent: BTreeSet<_> = absent.map(|(&node, _)| node).collect();
+            without_duties(&map, absent.clone()) == absent
+        })
     }
 
-    /// Whether `node` answers, and has not run under a council that was rolled back to before this node's map.
+    /// Whether a greeting is from a backup or a drained disk of a history that the whole cluster has left.
+    pub(super) fn is_from_left_history(&self, greeting: &Greeting) -> bool {
+        greeting.may_yield && self.is_restored_whole(greeting.kinship, greeting.last_reign)
+    }
+
+    /// Whether `node` answers, and has not run under a council that was rolled back to before this node's map. Nor is a
+    /// copy believed against an original until it has started, since it may be of a history that has been left.
     pub async fn is_witness(&self, node: NodeId) -> bool {
-        let greeting = self.rpc.call(node, &self.hello(), HELLO_TIME_MAX).await;
-        greeting.is_ok_and(|greeting| !matches!(greeting.kinship, Kinship::OtherRolledBack { .. }))
+        self.rpc.call(node, &self.hello(), HELLO_TIME_MAX).await.is_ok_and(|greeting| {
+            !matches!(greeting.kinship, Kinship::OtherRolledBack { .. })
+                && (!greeting.may_yield || self.may_yield.get())
+        })
     }
 
     pub(super) fn hello(&self) -> Hello {
@@ -98,19 +148,26 @@ impl Contacts {
     }
 
     /// How the caller's map stands to this node's, and whether this node overrules it.
-    pub(super) fn judge_caller(&self, hello: &Hello) -> (Kinship, bool) {
+    pub(super) fn judge_caller(&self, from: SocketAddr, hello: &Hello) -> (Kinship, bool) {
         let map = self.latest_map();
         let kinship = hello.lineage.kinship(hello.map_version, &map.lineage, map.version);
-        let Kinship::OtherRolledBack { at } = kinship else { return (kinship, false) };
-        let overrules = hello.may_yield && self.is_restored_whole(at);
-        if !overrules && self.view.get().is_some() {
-            let host = self.rpc.host().clone();
-            self.rpc.host().spawn(async move {
-                host.sleep(ANSWER_TIME).await;
-                host.machine().halt(ROLLED_BACK);
-            });
+        let own_kinship = || map.lineage.kinship(map.version, &hello.lineage, hello.map_version);
+        let is_left =
+            hello.may_yield && self.is_restored_whole(own_kinship(), hello.lineage.reigns.last().copied());
+        match kinship {
+            _ if is_left || self.view.get().is_none() => {}
+            Kinship::OtherRolledBack { .. } => {
+                let host = self.rpc.host().clone();
+                self.rpc.host().spawn(async move {
+                    host.sleep(ANSWER_TIME).await;
+                    host.machine().halt(ROLLED_BACK);
+                });
+            }
+            // If it has started, it may shut the greeting out.
+            Kinship::RolledBack { .. } => self.rpc.cast_past_fence(Peer::Address(from), &self.hello()),
+            _ => {}
         }
-        (kinship, overrules)
+        (kinship, is_left && self.has_lease())
     }
 
     /// A hello by datagram has no lineage. If it names a later council, this node's own may be a fork, which has no other
@@ -144,8 +201,7 @@ impl Contacts {
         let (mut is_overruled, mut is_own_side_at_work) = (false, false);
         for greeting in greetings {
             match greeting.kinship {
-                Kinship::RolledBack { at } if greeting.may_yield && self.is_restored_whole(at) => {}
-                Kinship::OtherRolledBack { .. } if greeting.overrules => is_overruled = true,
+                _ if greeting.overrules => is_overruled = true,
                 Kinship::RolledBack { at } => rolled_back_at = Some(at),
                 Kinship::OtherRolledBack { .. } => is_other_running |= greeting.map_version > 0,
                 Kinship::SameLine => is_own_side_at_work |= greeting.has_lease,

@@ -3,6 +3,8 @@
 //! An operator may write off machines that are only out of reach. They go on voting and answering among themselves, so
 //! nothing that they say may be acted on once they are back. Every message therefore names its sender's [`Life`]. A
 //! node that knows that life to be over drops the message, and says so. The sender then starts afresh.
+//!
+//! Nor may a process be heard whose lease is from a council that old disks have formed among themselves.
 
 use std::cell::{Cell, RefCell};
 use std::collections::{BTreeMap, BTreeSet};
@@ -23,7 +25,16 @@ pub struct Life {
     pub incarnation: Incarnation,
 }
 
+/// The reign of the chair that has given a node its latest lease. Two histories of a cluster share none after they fork.
+#[derive(Debug, Clone, Copy, PartialEq, Eq, Serialize, Deserialize)]
+pub struct ReignId {
+    /// The first version of the map that this chair wrote.
+    pub from: u64,
+    pub tag: u32,
+}
+
 type Ask = Rc<dyn Fn(SocketAddr)>;
+type IsFork = Rc<dyn Fn(SocketAddr, ReignId) -> bool>;
 
 #[derive(Default)]
 pub(super) struct Fence {
@@ -32,11 +43,22 @@ pub(super) struct Fence {
     /// The first incarnation of each node that has not been written off.
     written_off: RefCell<BTreeMap<NodeId, Incarnation>>,
     on_later_era: RefCell<Option<Ask>>,
+    pub own_reign: Cell<Option<ReignId>>,
+    is_fork: RefCell<Option<IsFork>>,
 }
 
 impl Rpc {
     pub fn begin_life(&self, life: Life) {
         self.0.fence.own.set(Some(life));
+    }
+
+    pub fn set_reign(&self, reign: Option<ReignId>) {
+        self.0.fence.own_reign.set(reign);
+    }
+
+    /// `is_fork` is asked about each message that names another reign than this node's.
+    pub fn shut_out_forks(&self, is_fork: impl Fn(SocketAddr, ReignId) -> bool + 'static) {
+        self.0.fence.is_fork.replace(Some(Rc::new(is_fork)));
     }
 
     pub fn shut_out_eras(&self, eras: impl Iterator<Item = u64>) {
@@ -76,7 +98,12 @@ impl Rpc {
         if is_over && !matches!(envelope.kind, Kind::LifeIsOver(_)) {
             self.send_datagram(from, self.seal(envelope.from, Kind::LifeIsOver(life), &[]));
         }
-        if is_over || life.era != own.era { Err(Refusal::OtherLife) } else { Ok(()) }
+        let is_fork = |reign| {
+            let judge = fence.is_fork.borrow().clone();
+            Some(reign) != fence.own_reign.get() && judge.is_some_and(|is_fork| is_fork(from, reign))
+        };
+        let is_shut_out = is_over || life.era != own.era || envelope.reign.is_some_and(is_fork);
+        if is_shut_out { Err(Refusal::OtherLife) } else { Ok(()) }
     }
 
     pub(super) fn hear_that_life_is_over(&self, life: Life, from: SocketAddr, sender: Option<Life>) {

@@ -38,6 +38,8 @@ impl Rpc {
     pub(super) fn blame(&self, caller: Caller, call: Option<u64>) -> Blame {
         let ((cluster, from), life) = (self.0.identity.get(), self.0.fence.own.get());
         let kind = call.map(|call| Kind::Refused { call, refusal: Refusal::Crashed });
-        Blame(kind.map(|kind| (caller.address, Envelope { cluster, from, to: caller.node, life, kind })))
+        Blame(kind.map(|kind| {
+            (caller.address, Envelope { cluster, from, to: caller.node, life, reign: None, kind })
+        }))
     }
 }

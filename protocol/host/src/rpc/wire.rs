@@ -5,7 +5,7 @@ use std::net::SocketAddr;
 use larkfs_base::{ClusterId, Instant, NodeId};
 use serde::{Deserialize, Serialize};
 
-use super::Life;
+use super::{Life, ReignId};
 use crate::Class;
 
 #[derive(Debug, Clone, Copy, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
@@ -56,6 +56,7 @@ pub(super) struct Envelope {
     pub from: NodeId,
     pub to: NodeId,
     pub life: Option<Life>,
+    pub reign: Option<ReignId>,
     pub kind: Kind,
 }
 

@@ -5,7 +5,9 @@ use std::ops::Range;
 
 use larkfs_base::Ino;
 use larkfs_client::{Kind, Lookup, NewInode};
+use larkfs_host::rpc::Peer;
 use larkfs_map::Petition;
+use larkfs_store::Measure;
 use larkfs_world::DiskImage;
 
 use crate::retiring::petition;
@@ -128,13 +130,39 @@ fn those_that_come_within_reach_as_they_form_a_council_stop_or_catch_up() {
     }
 }
 
-/// The real leaders then write to the old replicas before a hello has passed, and are dismissed by them.
-#[larkfs_bugs::race(L40, "a scene is gone or out of reach")]
+/// The real leaders then write to the old replicas before a hello has passed.
 #[test]
 fn nor_do_they_harm_the_real_shards_if_that_is_just_as_their_duties_are_moved() {
     for (seed, early_s) in [(119, 0.1), (120, 0.0), (0, 0.05), (1, 0.05)] {
         let case = Case::new(seed, WITHOUT_FOUNDER, DiskImage::clone);
         case.start_restored(LOST_AFTER.as_secs_f64() - OFF_S - early_s);
         case.assert_scenes(5);
+    }
+}
+
+/// Only the chair says hello to those that are away. Anything that they said to another node could delete its data.
+#[test]
+fn a_node_that_is_not_the_chair_takes_no_word_from_a_council_of_early_snapshots_and_stops_it() {
+    for is_asked_by_fork in [false, true] {
+        let case = Case::new(0, WITHOUT_FOUNDER, DiskImage::clone);
+        let (studio, [first, second]) = (&case.studio, case.restored);
+        let bystander = LATECOMERS.into_iter().find(|&it| !studio.node(it).is_council_leader()).unwrap();
+        studio.world.partition(&studio.computers[first..=second]);
+        drop((studio.start(first, studio.through(second)), studio.start(second, studio.through(first))));
+        studio.world.run_for(seconds(30.0));
+        studio.world.heal();
+        for other in LATECOMERS.filter(|&it| it != bystander) {
+            case.restored
+                .into_iter()
+                .for_each(|it| studio.world.cut(&studio.computers[it], &studio.computers[other]));
+        }
+
+        let (asker, asked) = if is_asked_by_fork { (first, bystander) } else { (bystander, first) };
+        let (rpc, address) = (studio.computers[asker].rpc(), studio.computers[asked].address());
+        let answer = studio.computers[asker]
+            .spawn(async move { rpc.call(Peer::Address(address), &Measure, seconds(1.0)).await });
+        studio.world.run_for(seconds(2.0));
+        assert!(!matches!(answer.take(), Some(Ok(_))), "one side has heard the other");
+        assert!(studio.computers[first].halted().is_some() && studio.computers[bystander].is_running());
     }
 }

@@ -5,7 +5,9 @@ use larkfs_map::Petition;
 use larkfs_world::DiskImage;
 
 use crate::lost_data::Project;
-use crate::refounding::{accept_loss, ask, assert_recovered, reimage, seated, start, supervise};
+use crate::refounding::{
+    accept_loss, ask, assert_recovered, back_up_at_once, reimage, seated, start, supervise,
+};
 use crate::studio::{Studio, seconds};
 
 const SIZES: [usize; 4] = [100, 30 * KIB, MIB, 2 * MIB];
@@ -211,8 +213,6 @@ fn one_that_had_joined_after_the_backups_waits_and_harms_nobody() {
     assert_eq!(halted(studio), [0; 0]);
 }
 
-/// Only a node with a lease overrules, and none gets one while the later disk is up.
-#[larkfs_bugs::open(L34, "the cluster does not start")]
 #[test]
 fn the_cluster_also_starts_if_the_later_backup_is_up_first() {
     let (project, tuesday) = restored_to_monday(0, 3);
@@ -224,10 +224,11 @@ fn the_cluster_also_starts_if_the_later_backup_is_up_first() {
     let started = [0, 1].map(|index| studio.start(index, studio.through(2)));
     studio.world.run_for(seconds(60.0));
     assert!(started.iter().all(|it| it.is_ready()), "the cluster does not start");
+    assert_keeps_metadata(studio, 2);
+    assert_eq!(project.failing_reads(), [].into());
+    assert_eq!(ask(studio, 0, &[], false), Ok(None));
 }
 
-/// A later era replaces an earlier one, whatever disk it is on.
-#[larkfs_bugs::open(L34, "the member does not start")]
 #[test]
 fn a_backup_from_after_the_council_was_founded_anew_keeps_no_member_from_starting() {
     let mut project = Project::save(0, 3, &SIZES);
@@ -245,4 +246,31 @@ fn a_backup_from_after_the_council_was_founded_anew_keeps_no_member_from_startin
     let started = studio.start(1, studio.through(2));
     studio.world.run_for(seconds(60.0));
     assert!(started.is_ready(), "the member does not start");
+    (0..3).for_each(|index| assert_keeps_metadata(studio, index));
+    assert_eq!(ask(studio, 1, &[], false), Ok(None));
+    reimage(studio, &[0]);
+    assert_eq!(assert_recovered(&mut project), [].into());
+}
+
+/// No lineage then shows a fork. The later backup has the higher stamps, and commits that the restored shards never had.
+#[test]
+fn a_later_backup_with_the_very_same_map_never_votes() {
+    for (seed, nodes, is_cold_start) in [(0, 3, false), (1, 3, true), (2, 5, false), (3, 5, true)] {
+        let mut project = Project::save(seed, nodes, &SIZES);
+        let (monday, version) = (back_up_at_once(&project.studio), project.studio.map(0).version);
+        (0..1000).for_each(|number| project.write(number % nodes, &format!("tuesday {number}"), 100));
+        let tuesday = back_up_at_once(&project.studio);
+        assert_eq!(project.studio.map(0).version, version);
+        restore_and_work_on(&mut project, &monday);
+
+        let (studio, last) = (&project.studio, nodes - 1);
+        let stopped = if is_cold_start { 0..nodes } else { last..nodes };
+        stopped.clone().for_each(|index| studio.kill(index));
+        studio.computers[last].disk().restore(&tuesday[last]);
+        stopped.clone().for_each(|index| start(studio, index));
+        stopped.for_each(|index| drop(studio.node(index)));
+        studio.wait_until_ok(0, seconds(120.0));
+        assert_eq!(studio.count("council_disks_erased"), 1, "in seed {seed}");
+        assert_eq!(assert_recovered(&mut project), [].into(), "in seed {seed}");
+    }
 }
