@@ -38,12 +38,20 @@ The cost (reasoned):
 - For a few syncs the group has six voters, one of them away. If the successor and another stop just then, it waits for any of the three, where it used to go on.
 - Until the successor votes, a replica that restarts while a second voter is down has no witness in every majority. It then waits 12 s, where about one would have done. If its disk is a copy, it waits for one of those two.
 
+## Joint consensus
+One step at a time, a group of three must pass through two voters or four. With four, one of them away for good, it needed its successor's disk. Among five it was the same with one more loss.
+
+Now the successor first votes *jointly* with the voter that it replaces: a quorum is a majority of the old voters and of the new (`replica/members.rs`). Every quorum of the two or of the four is such a quorum too, so this is never worse.
+An even number is still only promoted, since there the larger plain group has more quorums. The rule that a voter which is gone leaves a group of three before its successor votes could go.
+
+A replacement can end in three ways, because the map may change meanwhile: without the old voter, without the successor, or with both. The Raft library knows only the first.
+So the library's configuration is now derived from the members after every change, and it acts only on the last of the steps that this takes. Probation and going on with a minority count by the same `has_majority`.
+
+Tests: `nor_does_a_successors_if_the_voter_that_it_replaces_never_returns` has lost its mark. `five_voters_outlive_a_successor_and_one_other_at_any_step_though_the_one_replaced_never_returns` and
+`a_voter_and_its_successor_never_commit_on_opposite_sides_of_a_cut` are new. Planted bug: `successors-vote-singly`. A move takes as many entries as before. `Members` has a new field, and `Change` a new variant.
+
 ## What is left
-Each of these takes more disks that are gone for good than the group is meant to outlive. The way out is the operator's, as after any [lost majority](../lost-data.md).
-- **Among three: the voter that is away never returns, and its successor loses its disk between the two steps** (not tried). `nor_does_a_successors_if_the_voter_that_it_replaces_never_returns` is expected to fail.
-  It is forced only while members change one at a time. The group must then pass through two voters or four, and two is the bug above, which took just one disk.
-  Joint consensus would cure it, since the two that stay are a majority of both the old voters and the new. That needs a new kind of log entry, and new rules for probation.
-- **Among five: the voter that is away never returns, and the successor and one other lose their disks between the two steps** (not tried, and no test shows it). It is the same form, and has the same cure.
+This takes three lost disks of five, which is more than a group is meant to outlive. The way out is the operator's, as after any [lost majority](../lost-data.md).
 - **Among five: that voter never returns, and two of the other four lose their disks before it has been replaced** (forced). Three of the five that acknowledged saves are then gone, and they may have been the only ones with the last of those.
   The two that are left cannot know, so to go on by themselves could lose a save in silence. They wait for the third, or for an operator.
 

@@ -1,6 +1,6 @@
 # H26: renames waited behind a manager that was partly cut off
 
-**Found by** the checker of the promises, on real mounts. It is open, and has not been reproduced. The record of that run is lost.
+**Found by** the checker of the promises, on real mounts. It has not been reproduced, and the record of that run is lost.
 
 ## How it showed
 A cut dropped a manager's UDP and the TCP connections that were made to it, but not those that it opened itself. Renames waited for more than the promised 5 s, and perhaps for as long as the cut lasted.
@@ -19,7 +19,11 @@ By the code, a manager with nothing to commit does not notice that it has been d
 A repeated prepare can make a new intent, which holds up other changes for 250 ms, until the coordinator's successor is asked about it (`manager/participant.rs`). No run showed that to delay a rename by much.
 
 ## Fix, test and cost
-Nothing has been changed, since there is no failure to check a fix against. No test shows it. A manager that gave up its transactions when its own lease ended would stop those requests.
+The lead itself can be shown: a node that heard nobody still led all its ten shards 4.5 s later. Now a node without a valid lease has each group that it leads ask its followers, every two seconds (`council/renewal.rs`).
+A leader that most of them no longer follow steps down, and its transactions end with its term. Test: `an_idle_manager_that_hears_nobody_ends_its_terms_soon_after_its_lease`.
+
+To resign whenever the lease lapses was rejected. Busy machines lapse often, and every lease lapses while the council is down, so each lapse would cost elections and roll calls. Asking costs one heartbeat to each follower.
+That this was the cause of the run that was seen remains an inference.
 
 ## Other slow renames
 In [the last checks of the promises](../promise-checks.md), three renames on healthy nodes took 5.7, 8.8 and 14.5 s across faults of other nodes, at host loads of 150 to 770.

@@ -34,17 +34,29 @@ Two more show that an original disk, and a copy beside a part of the cluster, st
 `later_directories_that_are_moved_back_in_turn_keep_their_files` and `operations/moved_back_in_turn.py` are the review's case. The script fails with the first fix, and passes on three nodes, plain and hasty, and on five, hasty.
 The first tester's script was run again on 3 and 4 real nodes, with one more step: the machine that waited was given Monday's backup, or an empty directory. Nobody stopped, and every file was right.
 
+## Three more forms, and one rule for them
+- **The later disk was up while the whole cluster started.** Only a node with a lease overruled, so the others waited for an operator.
+- **The council had been founded anew between the two backups.** The later one was then of a later era, which no fork marks. A member that restarted set its own metadata aside.
+- **The map had not changed between two backups of running nodes.** The later one passed for current, with commits that the restored groups never had. On three real nodes, the root's shard then had no manager
+  once the other two had been restarted, in 8 runs of 8. It had also seen higher stamps from the others than they had, so sound nodes set their metadata aside.
+
+In all three, a copy was believed. The rule now is that **a copy counts for nothing until seats of its own history have vouched for it.**
+- A node whose map shows that every machine with duties has joined since the restore ignores its greeting, with or without a lease. No original takes its word on a stamp.
+- A seat of another history does not vouch for it. So if most seats are put back to Tuesday they start, and one alone waits. That answers the objection in the table's last row.
+- It must know of the reign in which its node last had a lease. Otherwise that node has run on another disk since, whatever the stamps say, and it begins a new incarnation.
+
+Eras share no versions, so for the second form the clocks of two chairs say which history is the later. A wrong clock can only leave the backup waiting, or bring back the old behaviour.
+
+| Other options | |
+|---|---|
+| A copy never votes, and always begins a new incarnation | A restore of all machines from one stop, a `chown -R` on all, or a move of all directories would then need `accept-loss`. The guide promises that those start by themselves. Rejected |
+| A command for restoring, which makes a new cluster id | It helps only those who use it, and a snapshot that is rolled back runs no command. Rejected |
+| Every disk must know the reign of its last lease, copy or not | A node saves the map up to 10 ms for each member after it enrols. A second power cut in that time would have sound disks set their metadata aside together. Rejected |
+
+The two tests that were expected to fail now pass, and also check every file. `a_later_backup_with_the_very_same_map_never_votes` is new. Planted bug: `copies-need-know-no-reign`.
+
 ## What is left
-Each has a test that is expected to fail. In the first two, the one machine must be switched off first.
-- **The later disk is up while the whole cluster starts.** Nobody has a lease then, so the others wait for an operator, as before.
-- **The council was founded anew between the two backups.** The later backup is then of a later era, which no fork marks. A member that restarts while it is up sets its own metadata aside, and does not mount.
-  On three simulated nodes, it then took `accept-loss --yes --gone` with that machine off, and no file was lost. By the code, with that machine up the command would go on from its backup.
-  No cure was tried: eras are also how machines that were given up are shut out, and that was too much to change late.
-- **The map did not change between two backups of running nodes.** A fork shows only at a version that both maps have reached, so the later backup passes for current unless the others have seen a higher stamp.
-  Its replicas then hold committed entries that the restored groups never had. On three real nodes, the root's shard had no manager once the other two had been restarted in turn: in 8 runs of 8, and in 2 of 4 before the fix.
-  It has also seen higher stamps from the others than they now have, so a sound node that restarts can set its own metadata aside. That kept the whole cluster from starting in 2 runs of 4.
-  Emptying that machine ended neither, but `accept-loss --yes` then did, with every file right. On five nodes, nothing hung in two runs. No wrong answer was seen, but none is ruled out: a replica with the higher term could be elected.
-  It was found too late to try a cure. The test is `operations/later_backup_of_one_map.py`.
+The third form remains for a later *snapshot*, which does not show that it is a copy. The last row above is the cure that was considered.
 
 ## The cost (reasoned)
 - A start from a copy or a drained disk takes one more survey, which is up to 2 s if a machine that it asks is off.

@@ -15,8 +15,14 @@ While that is there, the store reads every fragment in the background, and count
 **Cost** (reasoned). After a restore or a move of its directory, a node reads its whole store once, within `background-rate`, and status is `degraded` for that long. A restart meanwhile begins that again. Users are served throughout.
 The data directory can have one more file. No format's number changes.
 
-## What is left
-By the code, and with no test: a disk that has no room even for that name gets only the scrub, and `drain` and `forget` do not wait for the reading.
+## Unread fragments were still counted
+Only status knew that they were unread. `forget` has every manager ask the stores what they hold, and a draining node lets go of a fragment once its heir says that it has it. Both answers came from the index.
+To have those commands wait for the reading would have covered two callers. Now the store reads a fragment before it tells anybody that it has it, which covers `fsck` and `accept-loss` too.
+It remembers which cells it has read, so nothing is read twice. Test: `no_disk_is_given_up_on_the_strength_of_fragments_that_have_not_been_read`. Planted bug: `unread-fragments-count`.
+
+A copy whose disk has no room even for the name `fragments.check` used to start without the reading. It now fails to start, with the disk's error.
+
+The cost (reasoned): a byte of memory for each cell meanwhile. The verification after a restore of all machines now reads every fragment, outside `background-rate`, so `accept-loss` waits for that.
 
 ## Review
 A second tester zeroed the second half of a restored `fragments` on five real nodes, at three values of `background-rate`, and once killed the node 2.5 s after its start. Two other machines were wiped as soon as status said `ok`, and all 120 files were right each time.

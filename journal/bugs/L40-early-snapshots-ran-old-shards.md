@@ -25,23 +25,34 @@ The chair does not call all members that are down, because hundreds of machines 
 
 ## The tests
 `protocol/node/tests/simulated/early_backups.rs`, and `operations/early_snapshots.py` on real nodes, with and without the founder. Both forms of the script show the bug without the fix, and neither does with it.
-They are marked `race` all the same, because an overloaded host can keep the nodes apart for 12 s.
 No test fails without the fourth change alone, since the others leave it less than a second in which to matter.
 
 Of 390 new seeds of the simulator, 150 of them with `--disaster`, 388 passed. The other two fail in the same way without the fix: 959013 with `--disaster --retire` ends `degraded` for a drained machine,
 and in 957007 with `--zones 3` the last audit never ends. Both were [faults of the simulator](T2-false-alarms-of-the-last-stage.md#two-later-false-alarms). The real cases of L17, L18 and L34 kept their marks.
 
+## Forks that heard each other
+Letters between replicas carried no lineage. If a real leader wrote to such a fork between the return of the network and the next hello, the old leader dismissed real replicas, and their shard was lost.
+With the network returning in steps of 0.1 s round the moment at which the duties of the two are moved, 2 runs of 40 ended with files out of reach. By the code, the fork's managers could as well have had real fragments deleted.
+
+| Option | |
+|---|---|
+| A replica is dropped only if its own node's map agrees | Kept, as a second line. Alone it leaves appends, snapshots and deletes open. |
+| Each message names its sender's map, and is heard only if the receiver's includes that | A receiver that lags would drop sound messages, just when a chair has died and shards are electing. The council's own calls would need an exemption, or nobody could catch up. Rejected |
+| Each message names its sender's latest reign, and is refused if the receiver can prove it foreign | A fork's second chair may begin beyond the real map's last version, and then nothing can be proved. Rejected |
+| **The same, with the reign in which the sender got its lease** | Chosen. It never refuses a node of the same history. |
+
+The receiver also sends a hello past the fence, so any message in either direction now stops the fork, and not only the chair's hello to the first four members that are away.
+A reign that is older than the 256 which a map remembers is heard, and only the second line holds against it.
+
+Tests: `a_node_that_is_not_the_chair_takes_no_word_from_a_council_of_early_snapshots_and_stops_it` and `a_replica_is_dropped_only_once_its_own_node_has_been_told_that_it_is_not_wanted`. Planted bug: `forks-are-heard`.
+Each message is 7 to 14 bytes longer. One whose reign is not the receiver's own costs a binary search.
+
 ## What is left
-- If the two cannot reach the others for 12 s, they form a council, and give old answers until they can ([L18](L18-the-council-is-gone.md)). Nothing tells that from a power cut.
-- Letters between replicas carry no lineage. If a real leader writes to such a fork between the return of the network and the next hello, the old leader can still dismiss real replicas, and their shard is lost.
-  With the network returning in steps of 0.1 s round the moment at which the duties of the two are moved, 2 runs of 40 ended with files out of reach. None of 110 at other moments did. The test is expected to fail.
-  The cure would be a mark of the lineage on each letter or connection, which changes the wire format. It was not tried.
-- By the code, old disks are not called while four members that joined before them are down. The first three members are always called.
+If the two cannot reach the others for 12 s, they form a council, and give old answers until they can. Nothing tells that from a power cut, so it is part of [L18](L18-the-council-is-gone.md).
 
 ## The cost (reasoned)
 - The chair sends up to four more datagrams in each round of renewals.
 - After a power cut, a shard that has only a bare majority waits until those nodes have leases. It waits up to 12 s more if the map names a replica that is down and is not yet a voter.
-- No format has changed.
 
 ## A tester's tries
 These ran on seven real nodes with optimised programs, and looked for a sound node that stops or a sound cluster that does not start. No node stopped itself in any of them.
