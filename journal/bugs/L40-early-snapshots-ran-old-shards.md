@@ -25,6 +25,7 @@ The chair does not call all members that are down, because hundreds of machines 
 
 ## The tests
 `protocol/node/tests/simulated/early_backups.rs`, and `operations/early_snapshots.py` on real nodes, with and without the founder. Both forms of the script show the bug without the fix, and neither does with it.
+They are marked `race` under L18 all the same, because an overloaded host can keep the nodes apart for 12 s.
 No test fails without the fourth change alone, since the others leave it less than a second in which to matter.
 
 Of 390 new seeds of the simulator, 150 of them with `--disaster`, 388 passed. The other two fail in the same way without the fix: 959013 with `--disaster --retire` ends `degraded` for a drained machine,
