@@ -15,7 +15,7 @@ fn restore_torn(studio: &mut Studio, index: usize) {
     studio.stop(index);
     let disk = studio.computers[index].disk();
     let file = disk.mount().open("fragments").unwrap();
-    file.write_at(file.size().unwrap() / 2, &[&vec![0; 64 * KIB]]).and_then(|()| file.sync()).unwrap();
+    file.write_at(2 * MIB as u64, &[&vec![0; 6 * MIB]]).and_then(|()| file.sync()).unwrap();
     disk.restore(&disk.copy().file_by_file());
     studio.background_rate = NonZeroU64::new(10);
     studio.restart(index);
