@@ -42,7 +42,7 @@ def real_time_scenario(function):
 def is_chosen(name):
     """On the new mount, a scenario that the file `not-on-new-mount` lists runs only if SCENARIO is its whole name."""
     wanted, left_out = os.environ.get("SCENARIO", ""), Path(__file__).with_name("not-on-new-mount").read_text().split()
-    return wanted == name or wanted in name and not (IS_NEW_MOUNT and name in left_out)
+    return any(word == name or word in name and not (IS_NEW_MOUNT and name in left_out) for word in wanted.split(","))
 
 
 def main():

@@ -25,7 +25,8 @@ const DOWN_TIME: Duration = Duration::from_secs(3);
 const SILENCE_MAX: Duration = Duration::from_secs(480);
 const LONG_SILENCE_MAX: Duration = Duration::from_secs(3600);
 
-/// Runs the scenarios in `scenarios/<file>.py` whose names contain `$SCENARIO`, and panics if any fails.
+/// Runs the scenarios in `scenarios/<file>.py` whose names contain `$SCENARIO`, or one of its parts between commas.
+/// Panics if any fails.
 pub fn run(file: &str) {
     run_within(file, SILENCE_MAX);
 }
