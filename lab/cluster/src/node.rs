@@ -34,8 +34,10 @@ const PROBE: &str = r#"echo ok | dd of="$0" conv=fsync status=none && grep -q ok
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum Scope {
     NodeOnly,
-    /// Also the processes that guard or keep its mount, as when the whole machine stops.
+    /// Also its children, such as the one that guards its mount.
     WithGuard,
+    /// Also the new mount's keeper, which is no child of the node. That leaves nothing to empty the kernel's caches.
+    WithKeeper,
 }
 
 /// Guards are recorded because, once their node is dead, nothing else says whose they are.
@@ -137,16 +139,15 @@ impl Node<'_> {
     }
 
     /// The file that names it can be old, and its number somebody else's by now.
-    fn keeper_of(&self, node: Process) -> Option<Process> {
+    fn keeper(&self) -> Option<Process> {
         let note = fs::read_to_string(self.data_dir().join("keeper")).ok()?;
         let keeper = Process::find(note.split_whitespace().next()?.parse().ok()?)?;
-        (keeper.program()? == node.program()?).then_some(keeper)
+        (keeper.program()? == self.cluster.binary()).then_some(keeper)
     }
 
     fn processes(&self, scope: Scope) -> Result<Vec<Process>> {
         let mut known = self.recorded();
         let mut guards = known.node.map(Process::children).unwrap_or_default();
-        guards.extend(known.node.and_then(|node| self.keeper_of(node)));
         guards.retain(|guard| !known.guards.contains(guard));
         if !guards.is_empty() {
             known.guards.retain(|guard| guard.is_alive());
@@ -156,7 +157,8 @@ impl Node<'_> {
         Ok(known
             .node
             .into_iter()
-            .chain(known.guards.into_iter().filter(|_| scope == Scope::WithGuard))
+            .chain(known.guards.into_iter().filter(|_| scope != Scope::NodeOnly))
+            .chain(self.keeper().filter(|_| scope == Scope::WithKeeper))
             .collect())
     }
 }

@@ -44,7 +44,7 @@ def a_mapped_scene_that_is_renamed_into_place_survives_its_machine(a, b, *_):
     with Actor(b, "f = os.open('draft', O_RDWR | O_CREAT)", f"os.ftruncate(f, {size})") as job:
         job.does(f"m = Mapping(f, {size}, writable=True)", "os.close(f)")
         job.does(f"m.store(0, b'x' * {size}), m.__exit__(), os.rename('draft', 'scene')")
-        with down(1):
+        with down(1, by="kill-with-keeper"):
             equal((a / "scene").read_bytes().count(b"x"), size)
 
 
@@ -52,7 +52,7 @@ def a_mapped_scene_that_is_renamed_into_place_survives_its_machine(a, b, *_):
 def syncfs_saves_what_has_been_written(a, b, *_):
     with Actor(b, "frame = os.open('frame', O_WRONLY | O_CREAT)") as render:
         render.does("os.write(frame, b'x' * 9000), os.write(frame, b'x' * 9000), checked(libc.syncfs(frame))")
-        with down(1):
+        with down(1, by="kill-with-keeper"):
             equal((a / "frame").read_bytes().count(b"x"), 18000)
 
 

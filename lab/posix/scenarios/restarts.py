@@ -111,7 +111,7 @@ def the_mount_point_of_a_node_that_is_down_is_neither_empty_nor_writable(a, b, *
     with down(1, by="stop"):
         check("stopped")
     with down(1, by="cut"):
-        fault("kill-with-guard", 1), time.sleep(3), check("killed")
+        fault("kill-with-keeper", 1), time.sleep(3), check("killed")
         fault("start", 1), time.sleep(3), check("starting")
     for program in programs:
         program.__exit__()

@@ -180,6 +180,7 @@ fn serve(cluster: &Cluster, line: &str) -> Result<Option<u32>> {
     match fault {
         "kill" => node.kill(Scope::NodeOnly)?,
         "kill-with-guard" => node.kill(Scope::WithGuard)?,
+        "kill-with-keeper" => node.kill(Scope::WithKeeper)?,
         "stop" => node.stop()?,
         "pause" => node.pause(Scope::NodeOnly)?,
         "resume" => node.resume()?,
