@@ -78,7 +78,7 @@ def down(*nodes, by="kill-with-guard"):
         yield
     finally:
         for node in nodes:
-            fault("resume" if by == "pause" else "restart", node)
+            fault({"pause": "resume", "cut": "heal"}.get(by, "restart"), node)
         fault("await-health", 0)
 
 
