@@ -295,7 +295,7 @@ def a_write_that_is_not_to_append_does_not(a, b, *_):
     for write in ALL_WRITES * HAS_NOAPPEND:
         with descriptor(a / "f", os.O_TRUNC | os.O_APPEND) as file:
             os.write(file, b"count=0 record")
-            with contextlib.nullcontext() if write != ring_write else fails("ENOTSUP", "EOPNOTSUPP"):
+            with contextlib.nullcontext() if write != ring_write or IS_NEW_MOUNT else fails("ENOTSUP", "EOPNOTSUPP"):
                 write(file, b"count=1", 0, RWF_NOAPPEND)
             os.write(file, b".")
         equal((b / "f").read_bytes(), b"count=%d record." % (write != ring_write))

@@ -76,6 +76,28 @@ def unsaved_writes_of_an_absent_machine_fail_if_another_has_rewritten_the_file(a
 
 
 @scenario
+def pages_with_such_writes_show_no_old_byte_meanwhile(a, b, *_):
+    for by, count, is_being_written in itertools.product(ABSENCES, [50, 3000], [False, True]):
+        name, size = f"{by}{count}{is_being_written}", count * mmap.PAGESIZE
+        (a / name).write_bytes(b"o" * size)
+        setting = f"f = os.open('{name}', O_RDWR)", f"m = Mapping(f, {size}, writable=True)", "out, into = os.pipe()"
+        looks = f"m.load({size - 3}, 3)", f"os.pread(f, 3, {size - 3})"
+        looks += (f"os.read(out, os.sendfile(into, f, {size - 3}, 3))",)
+        storer, *lookers = (Actor(b, *setting) for _ in range(1 + len(looks)))
+        storer.does(f"for at in range(0, {size}, {mmap.PAGESIZE}): m.store(at, b's')")
+        with down(1, by=by):
+            storer.begins(f"{is_being_written} and libc.sync_file_range(f, 0, 0, 2)")
+            save(a / name, b"new", size - 3)
+            for looker, look in zip(lookers, looks, strict=True):
+                looker.begins(look), looker.has_answered(0.2)
+        for looker, look in zip(lookers, looks, strict=True):
+            with looker:
+                assert (seen := looker.answer()) in (b"new", "EIO", *[b""] * (look == looks[0])), (name, look, seen)
+        storer.__exit__()
+        equal((b / name).read_bytes()[-3:], b"new")
+
+
+@scenario
 def unsaved_writes_of_an_absent_machine_are_saved_if_others_have_only_looked(a, b, c, *_):
     for by in ABSENCES:
         sh("for name in w rw m; do rm -f $name; printf 'old scene' > $name; done", a)

@@ -91,7 +91,8 @@ def an_unwritten_store_does_not_undo_the_rest_of_another_nodes_save(a, b, c, *_)
 
     for change in overwrite, overwrite_while_paused, empty_and_lengthen, lambda path: save(path, b"N" * 8192):
         (a / "f").write_bytes(b"o" * 8192)
-        with opened(b / "f") as file, mmap.mmap(file.fileno(), 0) as map:
+        outcome = fails("EIO") if IS_NEW_MOUNT and change is overwrite_while_paused else contextlib.nullcontext()
+        with outcome, opened(b / "f") as file, mmap.mmap(file.fileno(), 0) as map:
             map[1] = map[4000] = ord("s")
             change(a / "f")
             map.flush()

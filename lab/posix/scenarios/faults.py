@@ -140,6 +140,8 @@ def a_node_that_is_stopped_in_mid_reply_shows_no_stale_size(a, b, *_):
 def a_reply_that_is_written_after_the_lease_has_ended_is_not_kept(a, b, *_):
     # Only the reply to a seek sets a timer, so that is where to stop the node.
     timer_settime = {"x86_64": "223"}.get(os.uname().machine, "110")
+    # The new mount sets none, and is stopped in any reply.
+    replying = {"x86_64": "20"}.get(os.uname().machine, "66") if IS_NEW_MOUNT else timer_settime
     names = [str(number) for number in range(300)]
     (a / "f").touch()
     for name in names:
@@ -160,7 +162,7 @@ def a_reply_that_is_written_after_the_lease_has_ended_is_not_kept(a, b, *_):
         os.kill(node, signal.SIGSTOP)
         time.sleep(0.002)
         with contextlib.suppress(FileNotFoundError, ProcessLookupError):
-            if any(file.read_text().split()[0] == timer_settime for file in Path(f"/proc/{node}/task").glob("*/syscall")):
+            if any(file.read_text().split()[0] == replying for file in Path(f"/proc/{node}/task").glob("*/syscall")):
                 return True
         os.kill(node, signal.SIGCONT)
 

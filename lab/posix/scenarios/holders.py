@@ -7,6 +7,7 @@ import struct
 import sys
 
 from scenario import *
+from users import HOLDER, STRANGER, run_as
 
 F_OFD_SETLKW = 38
 
@@ -22,9 +23,9 @@ FAMILIES = (fcntl.flock, fcntl.lockf, ofd)
 class Shell:
     """Runs one line at a time. Its `prefix` may take a lock first."""
 
-    def __init__(self, dir, *prefix):
+    def __init__(self, dir, *prefix, user=HOLDER):
         # It holds nothing on the mount but what it is told to.
-        self.process = subprocess.Popen([*prefix, "bash"], stdin=subprocess.PIPE, stdout=subprocess.PIPE, text=True, bufsize=1)
+        self.process = subprocess.Popen([*run_as(user), *prefix, "bash"], stdin=subprocess.PIPE, stdout=subprocess.PIPE, text=True, bufsize=1)
         assert self.does(f"d={dir}")
 
     def does(self, line):
@@ -37,12 +38,19 @@ class Shell:
 
 def holding_shells(dir):
     """Each holds the lock file of its own number, in a way that scripts use."""
-    shells = [Shell(dir, "flock", dir / "0"), Shell(dir, "flock", "--close", dir / "1"), Shell(dir)]
+    shells = [Shell(dir, "flock", dir / "0"), Shell(dir, "flock", "--close", dir / "1"), Shell(dir, user=STRANGER + 1)]
     assert shells[2].does("exec 9< $d/2; flock 9")
     # The process that opened and locked the file has gone, and this one has inherited it.
     shells.append(Shell(dir, "flock", dir / "3", "setsid", "--fork"))
     shells[3].process.wait()
     return shells
+
+
+def restart_and_lose(dir, locks):
+    """The new mount keeps locks through a restart, unless another machine takes them. Each is a name and a family."""
+    with down(0):
+        for name, family in locks if IS_NEW_MOUNT else ():
+            eventually(lambda: is_free(dir / name, family))
 
 
 def assert_can_change_nothing(shell):
@@ -66,7 +74,7 @@ def giving_up_a_lock_saves_the_holders_other_files(a, b, *_):
 def children_of_a_holder_change_nothing_once_its_lock_is_lost(a, b, *_):
     for name in "0", "1", "2", "3", "data":
         (a / name).write_text("old")
-    shells, stranger = holding_shells(a), Shell(a)
+    shells, stranger = holding_shells(a), Shell(a, user=STRANGER)
     with down(0, by="pause"):
         sh("for lock in 0 1 2 3; do flock $lock true; done; echo -n fresh > data", cwd=b)
     for number, shell in enumerate(shells):
@@ -85,11 +93,10 @@ def children_of_a_holder_change_nothing_once_its_lock_is_lost(a, b, *_):
 def children_of_a_holder_change_nothing_after_a_restart(a, b, *_):
     for name in "0", "1", "2", "3", "released", "data":
         (a / name).write_text("old")
-    shells, stranger = holding_shells(a), Shell(a)
+    shells, stranger = holding_shells(a), Shell(a, user=STRANGER)
     assert stranger.does("exec 9< $d/released; flock 9; flock --unlock 9")
     for _ in range(2):
-        with down(0):
-            pass
+        restart_and_lose(b, [(name, "flock") for name in "0123"])
         for number, shell in enumerate(shells):
             assert_can_change_nothing(shell)
             assert not stranger.does(f"flock --nonblock $d/{number} true")
@@ -176,7 +183,7 @@ def is_free(path, family):
 
 
 @scenario
-def a_bystander_keeps_no_lock_from_before_a_restart(a, *_):
+def a_bystander_keeps_no_lock_from_before_a_restart(a, b, *_):
     holders, bystanders = [], []
     for family in NAMES:
         (a / family).touch()
@@ -187,8 +194,7 @@ def a_bystander_keeps_no_lock_from_before_a_restart(a, *_):
         assert holders[-1].does(LOCK)
         bystanders.append(Program(family, a / family, OPEN, OPEN))
     for _ in range(2):
-        with down(0):
-            pass
+        restart_and_lose(b, zip(NAMES, NAMES))
         equal([is_free(a / family, family) for family in NAMES], [False] * 3)
     for holder in holders:
         holder.end()
@@ -199,7 +205,7 @@ def a_bystander_keeps_no_lock_from_before_a_restart(a, *_):
 
 
 @scenario
-def holders_that_are_hard_to_find_change_nothing_after_a_restart(a, *_):
+def holders_that_are_hard_to_find_change_nothing_after_a_restart(a, b, *_):
     orphan = "os.fork() and os._exit(0)"
     ways = [
         # The first thread has ended, and /proc/PID/fd is empty.
@@ -219,8 +225,7 @@ def holders_that_are_hard_to_find_change_nothing_after_a_restart(a, *_):
     for number, (family, *lines) in enumerate(ways):
         (a / str(number)).write_text("old")
         holders.append(Program(family, a / str(number), *lines))
-    with down(0):
-        pass
+    restart_and_lose(b, [(str(number), way[0]) for number, way in enumerate(ways)])
     equal([is_free(a / str(number), way[0]) for number, way in enumerate(ways)], [False] * len(ways))
     equal([holder.does("os.mkdir(path + '.new')") for holder in holders], [False] * len(ways))
     for holder in holders:

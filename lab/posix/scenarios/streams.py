@@ -7,6 +7,7 @@ import os
 import random
 
 from scenario import *
+from users import HOLDER, STRANGER, become
 
 RECORD_BYTES = 3000
 CONTENTS = random.Random(1).randbytes(4 << 20).replace(b"\0", b"\1")
@@ -158,11 +159,13 @@ def a_pause_loses_no_part_of_a_stream_but_stops_one_whose_lock_is_lost(a, b, *_)
         return stream(file, size, 1)
 
     def write_freely():
+        become(STRANGER)
         with opened(a / "free", "w+b") as file:
             size = keep_writing(file)
         assert (b / "free").read_bytes() == CONTENTS[:size]
 
     def write_under_lock():
+        become(HOLDER)
         file = opened(a / "locked", "w+b")
         stream(file, 0, 5)
         fcntl.flock(file, fcntl.LOCK_EX)

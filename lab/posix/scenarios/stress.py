@@ -32,6 +32,18 @@ def chosen(items, name=lambda it: it):
     return [it for it in items if name(it) in os.environ.get("STRESS_ONLY", "").split(",")] or items
 
 
+def to_the_end(copy):
+    """A copy may be short. Only a count of zero says that the file has ended."""
+
+    def look(offset, count):
+        seen = b""
+        while len(seen) < count and (more := copy(offset + len(seen), count - len(seen))):
+            seen += more
+        return seen
+
+    return look
+
+
 def look_by(way, path):
     """Returns a function that gives the bytes of a range."""
     if way == "reopen":
@@ -46,7 +58,7 @@ def look_by(way, path):
         return Mapping(file, 2 * SIZE_MAX, advice=mmap.MADV_NORMAL if way == "mapping" else mmap.MADV_RANDOM).load
     if way == "sendfile":
         copy = os.memfd_create("sent")
-        return lambda offset, count: os.pread(copy, os.sendfile(copy, file, offset, count), os.lseek(copy, 0, 0))
+        return to_the_end(lambda at, count: os.pread(copy, os.sendfile(copy, file, at, count), os.lseek(copy, 0, 0)))
     if way == "copy":
         copy = os.open(f"{path}.{os.getpid()}", os.O_RDWR | os.O_CREAT)
 
@@ -58,7 +70,7 @@ def look_by(way, path):
                 os.close(fresh)
                 raise
 
-        return through_a_copy
+        return to_the_end(through_a_copy)
     if way == "size":
         return lambda: os.fstat(file).st_size if random.random() < 0.5 else os.lseek(file, 0, os.SEEK_END)
     return lambda offset, count: os.pread(file, count, offset)
@@ -150,6 +162,9 @@ class Round:
         )
         self.kills[node] += begin == "kill"
         print(f"{kind} of node {node} at {time.strftime('%T', time.gmtime())}", flush=True)
+        files = [it for it in self.subjects if isinstance(it, File)]
+        for file in files:
+            file.left_at[node] = 1 + file.saved
         fault(begin, node)
         time.sleep(chance.random() * 1.5 if kind in ("stutter", "quick-kill") else ABSENCE_SECONDS)
         self.resting[node] = 0
@@ -157,6 +172,11 @@ class Round:
         fault(end, node)
         self.kills[node] += begin == "kill"
         self.avoided[node] = False
+        time.sleep(1)
+        for file in files:
+            # A mapping must reach as far as `stat` has said.
+            os.stat(self.dirs[node] / file.name)
+            file.left_at[node] = 0
 
     def run(self, seconds, faults):
         for subject in self.subjects:
@@ -171,7 +191,7 @@ class Round:
         programs["core taker"] = start(self.take_a_core)
         chance, end = random.Random(self.seed), time.monotonic() + seconds
         for turn in itertools.count():
-            time.sleep(0.5 + chance.random() * 1.5)
+            time.sleep(chance.random() * 1.5)
             if time.monotonic() > end and turn >= len(faults):
                 break
             if faults:

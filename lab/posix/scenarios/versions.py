@@ -73,6 +73,8 @@ class File(Subject):
         self.steps, self.latest = {0: Step(0, None, NOISE[:100_000])}, 0
         # For each node, its latest step that cut the file.
         self.cuts = shared_numbers(16)
+        # For each node that is away or only just back, one more than the version that had been saved when it left.
+        self.left_at, self.sizes = shared_numbers(16), [100_000]
 
     def create(self, dir):
         (dir / self.name).write_bytes(self.step(0).contents)
@@ -90,6 +92,7 @@ class File(Subject):
                 step = Step(offset, data, old[:offset] + data + old[offset + len(data) :])
             self.latest += 1
             self.steps[self.latest] = step
+            self.sizes.append(len(step.contents))
         return self.steps[version]
 
     def skip_to(self, version):
@@ -135,13 +138,16 @@ class File(Subject):
         size, count = len(self.step(first).contents), chance.randint(8, chance.choice([300, 9000, 60_000]))
         place = chance.choice([size, self.step(first).offset, chance.randint(0, size)])
         offset = max(0, place - chance.randrange(count))
-        seen = look(offset, count)
+        left_at, seen = self.left_at[node], look(offset, count)
         steps = [self.step(it) for it in range(first, self.begun + 1)]
         allowed = [it.contents + bytes(-len(it.contents) % PAGE if is_mapping else 0) for it in steps]
         allowed = [it[offset : offset + count] for it in allowed]
         sizes = [len(it.contents) for it in steps]
         where = f"{count} bytes at {offset}, in versions {first} to {first + len(steps) - 1}, of sizes {sizes[:9]}"
-        if len(seen) < min(map(len, allowed)):
+        # Linux gives SIGBUS past the end that it knows of, and asks nobody.
+        left_at = left_at or self.left_at[node]
+        is_past_an_old_end = is_mapping and left_at and offset + len(seen) >= min(self.sizes[min(left_at - 1, first) :])
+        if len(seen) < min(map(len, allowed)) and not is_past_an_old_end:
             raise Wrong(f"{'SIGBUS' if is_mapping else 'short'}: after {len(seen)} of {where}")
         # As on a local disk, a truncation on the reader's own machine clears its last page under the reader.
         if self.cuts[node] > first:
