@@ -1169,3 +1169,5 @@ Verdict: sound. Each needs the option or its code. The drills and the differenti
 - The checker on the new mount (1d6e93cd), checked by somebody who did not write it. It is as strict as the contract allows.
   `rules/overtaken.rs` excuses `EIO` only on a node that was away, with an unsaved write to a file that another node wrote meanwhile, and never for appends. Its test tries each of those conditions alone.
   `Call::Confirm` is now a save, since a lost lock's holder may read. A move that replaces nothing, and a `link`, have lost their excuse, which is stricter.
+- Old and restored disks (H18, L34, L40, L47), checked by somebody who did not write the cures: sound. Four Rust tests and two scripts lost their marks, and three of those tests assert more than before. No limit, seed or workload changed.
+  `operations/early_snapshots.py` stays `race`, now under L18, since what it can still show is an old answer and no longer a loss.

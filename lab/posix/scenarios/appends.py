@@ -298,7 +298,7 @@ def a_write_that_is_not_to_append_does_not(a, b, *_):
             with contextlib.nullcontext() if write != ring_write or IS_NEW_MOUNT else fails("ENOTSUP", "EOPNOTSUPP"):
                 write(file, b"count=1", 0, RWF_NOAPPEND)
             os.write(file, b".")
-        equal((b / "f").read_bytes(), b"count=%d record." % (write != ring_write))
+        equal((b / "f").read_bytes(), b"count=%d record." % (write != ring_write or IS_NEW_MOUNT))
 
 
 @scenario

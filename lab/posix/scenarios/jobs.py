@@ -14,6 +14,7 @@ import signal
 import tempfile
 import threading
 
+import users
 from scenario import *
 
 CELL_BYTES = 20_000
@@ -80,6 +81,7 @@ def render(role, node, dir, witness, style):
         note(role)
 
     def job():
+        users.become(users.STRANGER)
         for _ in range(3 if style == "threads" else 0):
             threading.Thread(target=signal.pause).start()
         file = os.open(dir / name, os.O_WRONLY | os.O_CREAT)
@@ -98,6 +100,7 @@ def render(role, node, dir, witness, style):
 
 def count(role, dir, style):
     """Adds one to a file, under a lock on another. Only an unlock that succeeds confirms that."""
+    users.become(users.HOLDER)
     take, lock = fcntl.flock if style == "child" else fcntl.lockf, os.open(dir / f"{style}.lock", os.O_RDWR)
     take(lock, fcntl.LOCK_EX)
     number = int((dir / style).read_bytes())
@@ -257,6 +260,7 @@ def struck(node, by, dir, witness):
         signal.pause()
 
     def hold():
+        users.become(users.HOLDER)
         try:
             fcntl.flock(os.open(dir / f"lease{node}", os.O_CREAT), fcntl.LOCK_EX)
         finally:
