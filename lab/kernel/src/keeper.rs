@@ -11,6 +11,10 @@ impl Keeper for IdleKeeper {
     fn lapses(&self) -> u64 {
         0
     }
+    fn note_recovery(&self, _: u64) {}
+    fn sweep_time(&self, _: u64) -> std::time::Duration {
+        std::time::Duration::ZERO
+    }
     fn allows_timeouts(&self) -> bool {
         false
     }

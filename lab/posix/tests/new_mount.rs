@@ -17,6 +17,11 @@ fn programs_outlive_their_node() {
 }
 
 #[test]
+fn the_keeper_acts_for_a_silent_node() {
+    run_with_links("keeper", "2GiB");
+}
+
+#[test]
 fn what_one_machine_has_finished_is_there_for_the_next() {
     run_on_three_nodes("handovers");
 }

@@ -11,7 +11,7 @@ use std::path::{self, Path, PathBuf};
 use anyhow::{Context, Result, ensure};
 use larkfs_mount::table::{self, COVER_NAME, Entry};
 use rustix::fs::{IFlags, StatVfsMountFlags};
-use rustix::mount::{MountFlags, UnmountFlags};
+use rustix::mount::MountFlags;
 
 /// The command's options.
 #[derive(clap::Args)]
@@ -36,13 +36,15 @@ impl Protect {
         let top = table::at(&dir)?.next();
         let (shown, is_mounted) = (dir.display(), top.as_ref().is_some_and(Entry::is_larkfs));
         if self.undo {
-            ensure!(!is_mounted, "larkfs is mounted on {shown}: stop the node first");
-            let is_covered = top.is_some_and(|mount| mount.is_cover());
-            release(&dir, is_covered).with_context(|| format!("cannot make {shown} an ordinary directory"))
-        } else if is_mounted {
+            larkfs_mount::uncover(&dir)
+                .and_then(|()| set_immutable(&dir, false))
+                .with_context(|| format!("cannot make {shown} an ordinary directory"))
+        } else if is_mounted || top.is_some_and(|mount| mount.is_cover()) && !dir.is_dir() {
             Ok(())
         } else {
-            protect(&dir).with_context(|| format!("cannot protect the mount point {shown}"))
+            protect(&dir)
+                .and_then(|()| larkfs_mount::cover(&dir))
+                .with_context(|| format!("cannot protect the mount point {shown}"))
         }
     }
 }
@@ -69,13 +71,6 @@ fn protect(dir: &Path) -> io::Result<()> {
         );
     }
     Ok(rustix::mount::mount(COVER_NAME, dir, "tmpfs", MountFlags::RDONLY, c"mode=755")?)
-}
-
-fn release(dir: &Path, is_covered: bool) -> io::Result<()> {
-    if is_covered {
-        rustix::mount::unmount(dir, UnmountFlags::DETACH)?;
-    }
-    set_immutable(dir, false)
 }
 
 fn set_immutable(dir: &Path, is_immutable: bool) -> io::Result<()> {

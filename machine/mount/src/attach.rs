@@ -10,10 +10,12 @@ use std::path::Path;
 use std::process::Command;
 use std::sync::Arc;
 
+use rustix::fs::{major, minor};
 use rustix::mount::{MountFlags, UnmountFlags};
 use rustix::net::{RecvAncillaryBuffer, RecvAncillaryMessage, RecvFlags};
 use rustix::process::geteuid;
 
+use crate::connection::Connection;
 use crate::wire::abi::{self, InitIn, InitOut, feature};
 use crate::wire::{Device, Reply, Request, WRITE_BYTES_MAX};
 use crate::{MountError, table};
@@ -46,16 +48,24 @@ pub fn open_device() -> io::Result<OwnedFd> {
     Ok(File::options().read(true).write(true).open("/dev/fuse")?.into())
 }
 
-/// Returns the connection, and the features that both of its sides have. `source` is shown in the mount table.
-pub fn attach(dir: &Path, source: &Path) -> Result<(Device, u64), MountError> {
-    let attach = if geteuid().is_root() { attach_as_root } else { attach_by_helper };
+/// `source` is shown in the mount table.
+pub fn attach(dir: &Path, source: &Path) -> Result<Connection, MountError> {
     let device =
-        Device(Arc::new(attach(dir, source).map_err(|error| MountError::Refused(dir.into(), error))?));
+        if geteuid().is_root() { mount(dir, source, "fuse.larkfs") } else { mount_by_helper(dir, source) };
+    let device = Device(Arc::new(device.map_err(|error| MountError::Refused(dir.into(), error))?));
     let features = negotiate(&device).inspect_err(|_| drop(detach(dir)))?;
-    if let Err(error) = widen_read_ahead(dir) {
+    let number = table::at(dir)?.next().map_or(0, |mount| mount.device);
+    // The answer to `INIT` can only lower it.
+    let setting = format!("/sys/class/bdi/{}:{}/read_ahead_kb", major(number), minor(number));
+    if let Err(error) = fs::write(setting, READ_AHEAD_KIB.to_string()) {
         tracing::warn!(%error, "cannot set the mount's read_ahead_kb in /sys, so first reads will be slow");
     }
-    Ok((device, features))
+    Ok(Connection::new(device, number, features)?)
+}
+
+/// Mounts a file system whose connection has ended, so that every call there fails.
+pub fn cover(dir: &Path) -> io::Result<()> {
+    mount(dir, table::COVER_NAME.as_ref(), "fuse").map(drop)
 }
 
 /// Without `max_read`, a read would be as long as all the pages of a request.
@@ -63,16 +73,16 @@ fn common_options() -> String {
     format!("default_permissions,max_read={WRITE_BYTES_MAX}")
 }
 
-fn attach_as_root(dir: &Path, source: &Path) -> io::Result<OwnedFd> {
+fn mount(dir: &Path, source: &Path, kind: &str) -> io::Result<OwnedFd> {
     let device = open_device()?;
     let fd = device.as_raw_fd();
     let options = format!("fd={fd},rootmode=40000,user_id=0,group_id=0,allow_other,{}", common_options());
     let flags = MountFlags::NOSUID | MountFlags::NODEV | MountFlags::NOATIME;
-    rustix::mount::mount(source, dir, "fuse.larkfs", flags, &*CString::new(options)?)?;
+    rustix::mount::mount(source, dir, kind, flags, &*CString::new(options)?)?;
     Ok(device)
 }
 
-fn attach_by_helper(dir: &Path, source: &Path) -> io::Result<OwnedFd> {
+fn mount_by_helper(dir: &Path, source: &Path) -> io::Result<OwnedFd> {
     let source = source.to_string_lossy().replace('\\', "\\\\").replace(',', "\\,");
     let options = format!("fsname={source},subtype=larkfs,noatime,{}", common_options());
     ask_helper(dir, &format!("{options},allow_other")).or_else(|_| {
@@ -143,10 +153,4 @@ fn negotiate(device: &Device) -> Result<u64, MountError> {
     };
     device.reply(request.header.unique, Ok(Reply::of(&terms)));
     Ok(features)
-}
-
-/// The answer to `INIT` can only lower it.
-fn widen_read_ahead(dir: &Path) -> io::Result<()> {
-    let mount = table::at(dir)?.next().ok_or(io::ErrorKind::NotFound)?;
-    fs::write(format!("/sys/class/bdi/{}/read_ahead_kb", mount.device), READ_AHEAD_KIB.to_string())
 }

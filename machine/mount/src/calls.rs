@@ -11,7 +11,7 @@ use std::rc::Rc;
 
 use futures::FutureExt;
 use futures::future::LocalBoxFuture;
-use larkfs_vfs::{Fh, Origin, Vfs};
+use larkfs_vfs::{ErrandId, Fh, Origin, Vfs};
 use rustix::io::Errno;
 
 use crate::errno::Result;
@@ -50,7 +50,9 @@ impl Calls {
     /// Each kind is boxed by itself, so that the commonest need little memory.
     pub fn call<'a>(&'a self, request: Request, patience: &'a Patience) -> LocalBoxFuture<'a, Result<Reply>> {
         let InHeader { opcode, uid, gid, pid: thread, .. } = request.header;
-        let origin = Origin { uid, gid, thread, errand: self.errands.errand_of(thread) };
+        let errand =
+            self.errands.errand_of(thread).or(self.link.is_keepers(thread).then_some(ErrandId::OTHER));
+        let origin = Origin { uid, gid, thread, errand };
         match opcode {
             op::OPEN | op::CREATE | op::OPENDIR if !self.link.has_room() => {
                 ready(Err(Errno::NFILE.into())).boxed_local()

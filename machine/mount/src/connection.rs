@@ -18,10 +18,11 @@ use rustix::net::{
 };
 use rustix::process::geteuid;
 
+use crate::keeper::Groups;
 use crate::shared::Shared;
 use crate::wire::Device;
 
-const DESCRIPTORS: usize = 5;
+const DESCRIPTORS: usize = 7;
 /// A keeper that takes longer is frozen.
 const HANDOVER_TIME_MAX: Duration = Duration::from_secs(5);
 
@@ -35,15 +36,21 @@ pub(crate) struct Connection {
     pub keepers_bell: Bell,
     /// Where a restarted node asks for all this. Its address is abstract, so that it keeps no disk busy.
     pub listener: UnixListener,
+    pub groups: Option<Groups>,
 }
 
 impl Connection {
-    pub fn new(device: Device, features: u64) -> io::Result<Connection> {
+    pub fn new(device: Device, device_number: u64, features: u64) -> io::Result<Connection> {
         let (memory, name) = (Shared::create()?, format!("larkfs-keeper-{:016x}", fastrand::u64(..)));
         let (shared, listener) =
             (Shared::map(&memory)?, UnixListener::bind_addr(&SocketAddr::from_abstract_name(name)?)?);
         listener.set_nonblocking(true)?;
         shared.features.store(features, SeqCst);
+        shared.device_number.store(device_number, SeqCst);
+        shared.nodes.store(1, SeqCst);
+        shared.lapses.store(1, SeqCst);
+        let complain = |error: &io::Error| tracing::warn!(%error, "without fanotify, `sendfile` can stop at a file's old end while this node is away");
+        let groups = Groups::new().inspect_err(complain).ok();
         let bell = || eventfd(0, EventfdFlags::CLOEXEC | EventfdFlags::NONBLOCK).map(Bell);
         Ok(Connection {
             device,
@@ -52,6 +59,7 @@ impl Connection {
             nodes_bell: bell()?,
             keepers_bell: bell()?,
             listener,
+            groups,
         })
     }
 
@@ -60,35 +68,40 @@ impl Connection {
         Ok(String::from_utf8_lossy(self.listener.local_addr()?.as_abstract_name().unwrap_or_default()).into())
     }
 
-    pub fn ask_for(name: &str) -> io::Result<Connection> {
+    /// Also returns the socket whose closing tells the keeper that this node has ended.
+    pub fn ask_for(name: &str) -> io::Result<(Connection, OwnedFd)> {
         let socket = net::socket_with(AddressFamily::UNIX, SocketType::STREAM, SocketFlags::CLOEXEC, None)?;
         for direction in [Timeout::Send, Timeout::Recv] {
             set_socket_timeout(&socket, direction, Some(HANDOVER_TIME_MAX))?;
         }
         net::connect(&socket, &SocketAddrUnix::new_abstract_name(name.as_bytes())?)?;
         check_peer(&socket)?;
-        Connection::receive(&socket)
+        Ok((Connection::receive(&socket)?, socket))
     }
 
-    /// Answers one that has [asked](Connection::ask_for), if there is one.
-    pub fn hand_over(&self) -> io::Result<()> {
+    /// A node that has [asked](Connection::ask_for), if there is one.
+    pub fn accept(&self) -> io::Result<OwnedFd> {
         let (socket, _) = self.listener.accept()?;
         check_peer(&socket)?;
-        self.send(&socket)
+        Ok(socket.into())
     }
 
+    /// The message's bytes are the present node's number.
     pub fn send(&self, socket: impl AsFd) -> io::Result<()> {
-        let descriptors = [
+        let mut descriptors = vec![
             self.device.0.as_fd(),
             self.memory.as_fd(),
             self.nodes_bell.0.as_fd(),
             self.keepers_bell.0.as_fd(),
             self.listener.as_fd(),
         ];
+        descriptors
+            .extend(self.groups.iter().flat_map(|groups| [groups.bar.as_fd(), groups.standing.as_fd()]));
+        let node = self.shared.nodes.load(SeqCst).to_ne_bytes();
         let mut space = [MaybeUninit::uninit(); rustix::cmsg_space!(ScmRights(DESCRIPTORS))];
         let mut control = SendAncillaryBuffer::new(&mut space);
         control.push(SendAncillaryMessage::ScmRights(&descriptors));
-        Ok(net::sendmsg(socket, &[IoSlice::new(&[0])], &mut control, SendFlags::NOSIGNAL).map(drop)?)
+        Ok(net::sendmsg(socket, &[IoSlice::new(&node)], &mut control, SendFlags::NOSIGNAL).map(drop)?)
     }
 
     /// Leaves it in the socket, where a keeper that systemd has restarted finds it again.
@@ -105,7 +118,9 @@ impl Connection {
         let mut next = || descriptors.next().ok_or(io::ErrorKind::UnexpectedEof);
         let (device, memory) = (Device(Arc::new(next()?)), File::from(next()?));
         let (shared, nodes_bell, keepers_bell) = (Shared::map(&memory)?, Bell(next()?), Bell(next()?));
-        Ok(Connection { device, shared, memory, nodes_bell, keepers_bell, listener: next()?.into() })
+        let listener = next()?.into();
+        let groups = next().ok().zip(next().ok()).map(|(bar, standing)| Groups { bar, standing });
+        Ok(Connection { device, shared, memory, nodes_bell, keepers_bell, listener, groups })
     }
 }
 

@@ -3,9 +3,11 @@
 //! It sleeps for as long as the node keeps moving its deadline. All that it knows is in shared memory, so another can take
 //! its place at any moment. It ends with the connection, or when it has been replaced.
 
+mod bar;
 mod stand_in;
 mod sweep;
 
+use std::collections::BTreeMap;
 use std::os::fd::{AsFd, BorrowedFd, OwnedFd};
 use std::sync::Arc;
 use std::sync::atomic::AtomicBool;
@@ -16,16 +18,18 @@ use std::{fs, io, process};
 use larkfs_runtime::{Alarm, now};
 use larkfs_vfs::Note;
 use rustix::event::{PollFd, PollFlags, poll};
-use rustix::net::{SocketType, sockopt};
+use rustix::net::{RecvFlags, SocketType, recv, sockopt};
 use sd_notify::NotifyState;
 use signal_hook::consts::{SIGHUP, SIGINT, SIGTERM};
 
+use self::bar::Bar;
+pub(crate) use self::bar::Groups;
 use self::stand_in::StandIn;
 use self::sweep::Sweep;
 use crate::connection::Connection;
 use crate::link::hangs_up_within;
 use crate::linux::caches;
-use crate::shared::{Holder, Slot};
+use crate::shared::{Holder, Shared, Slot};
 
 /// How long calls wait for a node that has crashed to be started again.
 const RESTART_TIME_MAX: Duration = Duration::from_secs(60);
@@ -46,25 +50,29 @@ pub fn keeper() -> io::Result<()> {
     let _may_stay_ordinary =
         (rustix::process::setpriority_process(None, NICE), fs::write("/proc/self/oom_score_adj", "-1000"));
 
-    let (shared, alarm, mut link) = (connection.shared, Alarm::new()?, Some(link));
+    let (connection, mut node) = (Arc::new(connection), [0; 4]);
+    recv(&link, &mut node, RecvFlags::PEEK)?;
+    let (shared, alarm, bar) = (connection.shared, Alarm::new()?, Bar::start(&connection)?);
     let (mut stand_in, mut sweep) = (StandIn::new(&connection), Sweep::new(connection.device.clone()));
-    let (node, mut lapse) = (shared.nodes.load(SeqCst), shared.swept.load(SeqCst));
+    let (mut node, mut lapse) = (Some((u32::from_ne_bytes(node), link)), shared.swept.load(SeqCst));
     shared.keeper_due.set(now());
     shared.keeper.store(process::id(), SeqCst);
     while shared.keeper.load(SeqCst) == process::id() {
-        if link.take_if(|link| hangs_up_within(link, Duration::ZERO)).is_some()
-            && shared.nodes.load(SeqCst) == node
+        let successor = connection.accept().ok();
+        if let Some((number, _)) =
+            node.take_if(|(_, link)| successor.is_some() || hangs_up_within(link, Duration::ZERO))
+            && number == shared.nodes.load(SeqCst)
         {
-            shared.set_deadline(now());
-            let wait =
-                if shared.last_stopped.load(SeqCst) == node { Duration::ZERO } else { RESTART_TIME_MAX };
-            shared.refusing_from.set(shared.refusing_from.get().min(now() + wait));
-            shared.slots.spool_orphans(|holder| holder == Holder::Node(node));
+            note_end_of_node(shared);
+        }
+        if let Some(link) = successor {
+            note_end_of_node(shared);
+            let (_, link) = node.insert((shared.nodes.fetch_add(1, SeqCst) + 1, link));
+            let _or_it_mounts_afresh = connection.send(link);
         }
         // A mapping outlives even its connection.
         let has_ended = connection.device.has_ended();
-        let is_ending =
-            has_ended || link.is_none() && is_told_to_end.load(SeqCst) && shared.nodes.load(SeqCst) == node;
+        let is_ending = has_ended || node.is_none() && is_told_to_end.load(SeqCst);
         if is_ending {
             shared.set_deadline(now());
             shared.refusing_from.set(now());
@@ -75,7 +83,7 @@ pub fn keeper() -> io::Result<()> {
         }
         let is_lapsed = shared.deadline().is_none();
         let can_collect = is_lapsed && stand_in.act(&sweep);
-        let is_swept = sweep.advance(&shared.slots);
+        let is_swept = bar.update() & sweep.advance(&shared.slots);
         if is_swept {
             shared.swept.fetch_max(lapse, SeqCst);
         }
@@ -91,28 +99,34 @@ pub fn keeper() -> io::Result<()> {
         let mut sources = vec![alarm.as_fd(), connection.listener.as_fd(), connection.keepers_bell.0.as_fd()];
         sources.extend(can_collect.then(|| connection.device.0.as_fd()));
         let mut events = Vec::from_iter(sources.iter().map(|source| PollFd::new(source, PollFlags::IN)));
-        let may_end = link.iter().chain((!has_ended).then_some(&*connection.device.0));
+        let may_end = node.iter().map(|(_, link)| link).chain((!has_ended).then_some(&*connection.device.0));
         events.extend(may_end.map(|it| PollFd::new(it, PollFlags::RDHUP)));
         let _interrupted = poll(&mut events, None);
-        if !events[1].revents().is_empty() {
-            let _or_it_mounts_afresh = connection.hand_over();
-        }
         connection.keepers_bell.silence();
     }
     Ok(())
 }
 
+fn note_end_of_node(shared: &Shared) {
+    let has_stopped = shared.last_stopped.load(SeqCst) == shared.nodes.load(SeqCst);
+    let wait = if has_stopped { Duration::ZERO } else { RESTART_TIME_MAX };
+    shared.set_deadline(now());
+    shared.refusing_from.set(shared.refusing_from.get().min(now() + wait));
+    shared.slots.spool_orphans(|holder| matches!(holder, Holder::Node(_)));
+}
+
 fn begin_lapse(Connection { device, shared, .. }: &Connection, sweep: &mut Sweep) {
     shared.slots.in_use().filter(|slot| slot.is_being_filled()).for_each(|Slot { reply, .. }| reply.spoil());
-    let mut open_files = Vec::new();
+    let mut ranks = BTreeMap::new();
     for (_, note) in shared.notes.cells() {
         match note {
             Some(Note::Timed(vnode)) => _ = caches::expire(device.0.as_fd(), vnode),
-            Some(Note::Open(open)) if !open.is_directory => open_files.push(open.vnode),
+            Some(Note::Open(open)) if !open.is_directory => _ = ranks.entry(open.vnode).or_default(),
+            Some(Note::Slow(vnode, rank)) => _ = ranks.insert(vnode, rank),
             _ => {}
         }
     }
-    sweep.begin(open_files);
+    sweep.begin(ranks);
 }
 
 /// The socket that the node holds until it ends. systemd passes it, or else the node does as standard input.

@@ -29,7 +29,9 @@ mod shared;
 pub mod table;
 mod wire;
 
+pub use attach::cover;
 pub use error::MountError;
 pub use keeper::keeper;
 pub use mount::{Logic, Mount};
+pub use mount_point::uncover;
 pub use needs::check_needs;

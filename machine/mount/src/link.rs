@@ -23,17 +23,22 @@ use crate::shared::NoteTable;
 // whose service sets it. Set it in any other unit that runs a node beside them. See journal/keeper.md.
 /// The variable in which the service names the socket that starts keepers.
 const SOCKET_VARIABLE: &str = "LARKFS_KEEPER_SOCKET";
+/// Half as slow again as was measured (journal/keeper.md).
+const SWEEP_TIME_PER_FILE: Duration = Duration::from_micros(18);
+const SWEPT_BYTES_PER_NANOSECOND: u64 = 4;
 const START_TIME_MAX: Duration = Duration::from_secs(30);
 const START_LOOK_INTERVAL: Duration = Duration::from_millis(1);
 /// A keeper that is so late is taken to be frozen.
 const LATENESS_MAX: Duration = Duration::from_millis(500);
 
-/// Starts a keeper, and another whenever that is killed or frozen. `on_replaced` is called after each of those.
+/// Starts a keeper unless there is a `link` to one, and another whenever that is killed or frozen.
+/// `on_replaced` is called after each of those.
 pub(crate) fn keep_keeper(
     connection: Arc<Connection>,
+    link: Option<OwnedFd>,
     on_replaced: impl Fn() + Send + 'static,
 ) -> io::Result<()> {
-    let mut link = start_keeper(&connection)?;
+    let mut link = link.map_or_else(|| start_keeper(&connection), Ok)?;
     let watch = move || loop {
         let time_left = || (connection.shared.keeper_due.get() + LATENESS_MAX).max(now()) - now();
         let has_ended = hangs_up_within(&link, time_left());
@@ -96,6 +101,7 @@ pub(crate) struct Link {
     connection: Arc<Connection>,
     empty_cells: RefCell<Vec<NoteId>>,
     allows_timeouts: bool,
+    memory_bytes: u64,
 }
 
 impl Link {
@@ -110,7 +116,13 @@ impl Link {
         }
         let empty =
             connection.shared.notes.cells().filter(|(_, note)| note.is_none()).map(|(id, _)| id).collect();
-        Link { connection, empty_cells: RefCell::new(empty), allows_timeouts }
+        let system = rustix::system::sysinfo();
+        let memory_bytes = system.totalram * u64::from(system.mem_unit);
+        Link { connection, memory_bytes, empty_cells: RefCell::new(empty), allows_timeouts }
+    }
+
+    pub fn is_keepers(&self, thread: u32) -> bool {
+        self.connection.shared.is_keepers(thread)
     }
 
     /// Whether it can note any handle that may be opened from now on. The rest is kept for those whose calls are under way.
@@ -129,6 +141,15 @@ impl Keeper for Link {
 
     fn lapses(&self) -> u64 {
         self.connection.shared.lapses.load(SeqCst)
+    }
+
+    fn note_recovery(&self, lapse: u64) {
+        self.connection.shared.recovered.store(lapse, SeqCst);
+        self.connection.keepers_bell.ring();
+    }
+
+    fn sweep_time(&self, bytes: u64) -> Duration {
+        SWEEP_TIME_PER_FILE + Duration::from_nanos(bytes.min(self.memory_bytes) / SWEPT_BYTES_PER_NANOSECOND)
     }
 
     fn allows_timeouts(&self) -> bool {

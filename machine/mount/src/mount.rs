@@ -3,6 +3,7 @@
 //! A node never unmounts. So its mount point is never a bare directory, which programs would take for an empty file system.
 
 use std::cell::{Cell, OnceCell};
+use std::os::fd::OwnedFd;
 use std::path::{Path, PathBuf};
 use std::rc::Rc;
 use std::sync::Arc;
@@ -25,11 +26,11 @@ use crate::connection::Connection;
 use crate::link::{Link, keep_keeper};
 use crate::linux::Linux;
 use crate::server::Server;
-use crate::shared::{Holder, NEVER};
+use crate::shared::NEVER;
 use crate::wire::abi::feature;
 use crate::{MountError, mount_point, readers, table};
 
-/// In the data directory. It has the keeper's process id, the name of the connection, and the mount's device number.
+/// In the data directory. It has the keeper's process id, and the name of the connection.
 const KEEPER_FILE: &str = "keeper";
 /// A sweep that takes longer is waiting for a node.
 const SWEEP_TIME_MAX: Duration = Duration::from_secs(5);
@@ -43,7 +44,6 @@ pub struct Mount(Arc<Mounted>);
 struct Mounted {
     dir: PathBuf,
     data: PathBuf,
-    device_number: String,
     connection: Arc<Connection>,
     /// The data directory of any other node must stay empty, and its mount has never shown a file.
     is_member: AtomicBool,
@@ -65,30 +65,19 @@ impl Mount {
     /// calls fail if they have not been served `wait` from now.
     pub fn open(dir: &Path, data: &Path, is_member: bool, wait: Duration) -> Result<Mount, MountError> {
         let dir = mount_point::resolve(dir, data)?;
-        let connection = Arc::new(match take_over(&dir, data) {
-            Some(connection) => connection,
+        let (connection, link) = match take_over(&dir, data) {
+            Some((connection, link)) => (Arc::new(connection), Some(link)),
             None => {
                 mount_point::clear(&dir, data)?;
-                let (device, features) = attach(&dir, data)?;
-                Connection::new(device, features)?
+                (Arc::new(attach(&dir, data)?), None)
             }
-        });
+        };
         let shared = connection.shared;
-        shared.nodes.fetch_add(1, SeqCst);
         shared.refusing_from.set(if shared.refusing_from.get() > now() { NEVER } else { now() + wait });
-        shared.set_deadline(now());
-        shared.slots.spool_orphans(|holder| matches!(holder, Holder::Node(_)));
-
-        let device_number = table::at(&dir)?.next().map(|mount| mount.device).unwrap_or_default();
-        let mount = Mount(Arc::new(Mounted {
-            dir,
-            data: data.into(),
-            device_number,
-            connection,
-            is_member: is_member.into(),
-        }));
+        let mount =
+            Mount(Arc::new(Mounted { dir, data: data.into(), connection, is_member: is_member.into() }));
         let mounted = mount.0.clone();
-        keep_keeper(mounted.connection.clone(), move || mounted.note_keeper())?;
+        keep_keeper(mounted.connection.clone(), link, move || mounted.note_keeper())?;
         mount.0.note_keeper();
         // Joining ends the earlier process's lease at once.
         let give_up_at = now() + SWEEP_TIME_MAX;
@@ -126,7 +115,7 @@ impl Mount {
         logic: impl FnOnce(&T) -> &Logic + Send,
         on_unmounted: impl FnOnce() + Clone + Send + 'static,
     ) -> Result<(), MountError> {
-        let Mounted { connection, device_number, is_member, .. } = &*self.0;
+        let Mounted { connection, is_member, .. } = &*self.0;
         if !is_member.swap(true, SeqCst) {
             self.0.note_keeper();
         }
@@ -136,7 +125,7 @@ impl Mount {
             let (vfs, errands) = (vfs.get().expect("the node has started").clone(), linux.errands().clone());
             Server::new(host, connection.clone(), Calls { vfs, errands, link: link.clone() })
         });
-        table::watch(device_number.clone(), on_unmounted.clone())?;
+        table::watch(connection.shared.device_number.load(SeqCst), on_unmounted.clone())?;
         Ok(readers::start(connection.clone(), server, on_unmounted)?)
     }
 
@@ -160,7 +149,7 @@ impl Mounted {
     fn note_keeper(&self) {
         let write = |name| {
             let (keeper, draft) = (self.connection.shared.keeper.load(SeqCst), self.data.join("keeper.new"));
-            fs::write(&draft, format!("{keeper} {name} {}\n", self.device_number))?;
+            fs::write(&draft, format!("{keeper} {name}\n"))?;
             fs::rename(draft, self.data.join(KEEPER_FILE))
         };
         if self.is_member.load(SeqCst)
@@ -171,12 +160,12 @@ impl Mounted {
     }
 }
 
-fn take_over(dir: &Path, data: &Path) -> Option<Connection> {
-    let (note, top) = (fs::read_to_string(data.join(KEEPER_FILE)).ok()?, table::at(dir).ok()?.next()?);
-    let [_, name, device_number] = Vec::from_iter(note.split_whitespace())[..] else { return None };
+fn take_over(dir: &Path, data: &Path) -> Option<(Connection, OwnedFd)> {
+    let top = table::at(dir).ok()?.next().filter(|top| top.is_larkfs() && top.source == data)?;
+    let note = fs::read_to_string(data.join(KEEPER_FILE)).ok()?;
     let complain = |error: &io::Error| tracing::warn!(%error, "cannot take over the former mount, whose open files fail");
-    (top.is_larkfs() && top.source == data && top.device == device_number).then_some(())?;
-    Connection::ask_for(name).inspect_err(complain).ok()
+    let taken = Connection::ask_for(note.split_whitespace().nth(1)?).inspect_err(complain).ok();
+    taken.filter(|(it, _)| it.shared.device_number.load(SeqCst) == top.device && !it.device.has_ended())
 }
 
 impl Logic {

@@ -43,8 +43,19 @@ pub fn clear(dir: &Path, data: &Path) -> Result<(), MountError> {
     Ok(())
 }
 
+/// Takes away every cover, and every mount that has no node.
+pub fn uncover(dir: &Path) -> io::Result<()> {
+    for mount in table::at(dir)?.take_while(|mount| mount.is_larkfs() || mount.is_cover()) {
+        if mount.is_larkfs() && is_served(dir)? != Some(false) {
+            return Err(io::Error::other("larkfs is mounted on it: stop the node first"));
+        }
+        detach(dir)?;
+    }
+    Ok(())
+}
+
 /// `None` if the call waits.
-pub fn is_served(dir: &Path) -> io::Result<Option<bool>> {
+fn is_served(dir: &Path) -> io::Result<Option<bool>> {
     let ((sender, answer), dir) = (mpsc::channel(), dir.to_owned());
     thread::Builder::new()
         .name("probe".into())

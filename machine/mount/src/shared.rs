@@ -29,6 +29,7 @@ pub(crate) struct Shared {
     build: AtomicU64,
     /// What both sides of the connection have.
     pub features: AtomicU64,
+    pub device_number: AtomicU64,
     /// How many processes have been its node, and so the number of the present one.
     pub nodes: AtomicU32,
     /// The last of those after which no other was expected.
@@ -43,6 +44,10 @@ pub(crate) struct Shared {
     pub lapses: AtomicU64,
     /// The latest lapse whose sweep has ended.
     pub swept: AtomicU64,
+    /// The latest after which the node has caught up.
+    pub recovered: AtomicU64,
+    /// The threads whose calls on the mount must not wait for the cluster.
+    pub keepers_threads: [AtomicU32; 2],
     pub slots: Slots,
     pub notes: NoteTable,
 }
@@ -83,6 +88,10 @@ impl Shared {
             madvise(start, len, Advice::LinuxDontDump)?;
             Ok(&*start.cast())
         }
+    }
+
+    pub fn is_keepers(&self, thread: u32) -> bool {
+        thread != 0 && self.keepers_threads.iter().any(|it| it.load(SeqCst) == thread)
     }
 
     /// `None` during a lapse.

@@ -21,8 +21,7 @@ pub struct Entry {
     /// For larkfs, the node's data directory.
     pub source: PathBuf,
     pub dir: PathBuf,
-    /// Its major and minor numbers, with a colon between them.
-    pub(crate) device: String,
+    pub(crate) device: u64,
     file_system: Vec<u8>,
 }
 
@@ -42,7 +41,9 @@ pub fn read() -> io::Result<Vec<Entry>> {
         fs::read(TABLE).map_err(|error| io::Error::other(format!("cannot read the mount table: {error}")))?;
     let parse = |line: &[u8]| {
         let mut fields = line.split(|&byte| byte == b' ');
-        let (device, dir) = (String::from_utf8_lossy(fields.nth(2)?).into(), unescape(fields.nth(1)?));
+        let (major, minor) = str::from_utf8(fields.nth(2)?).ok()?.split_once(':')?;
+        let (device, dir) =
+            (rustix::fs::makedev(major.parse().ok()?, minor.parse().ok()?), unescape(fields.nth(1)?));
         fields.find(|&field| field == b"-")?;
         Some(Entry { device, dir, file_system: fields.next()?.into(), source: unescape(fields.next()?) })
     };
@@ -56,7 +57,7 @@ pub fn at(dir: &Path) -> io::Result<impl Iterator<Item = Entry>> {
 
 /// Calls `on_removed` once a file system is mounted nowhere. The kernel does not end its connection then, because the node
 /// has a detached copy of the mount.
-pub(crate) fn watch(device: String, on_removed: impl FnOnce() + Send + 'static) -> io::Result<()> {
+pub(crate) fn watch(device: u64, on_removed: impl FnOnce() + Send + 'static) -> io::Result<()> {
     let changes = File::open(TABLE)?;
     let watch = move || loop {
         let began = Instant::now();

@@ -11,6 +11,7 @@ use scopeguard::ScopeGuard;
 
 use crate::errands::Errand;
 use crate::error::{Error, Result};
+use crate::executables::Use;
 use crate::ids::{Fh, Vnode};
 use crate::kernel::SystemCall;
 use crate::rights::{STICKY, has_set_ids};
@@ -110,6 +111,7 @@ impl Vfs {
         let unanswered = scopeguard::guard((), |()| self.settle_after_lock(vnode));
         let changed = async {
             if set.size.is_some() {
+                self.executables.check(vnode, Use::Writing)?;
                 return self.truncate(origin, vnode, change.fh, set).await;
             }
             let attr = self.client_for(origin, &[], Some(vnode)).await?.setattr(vnode.ino(), set).await?;

@@ -15,6 +15,9 @@ pub enum Error {
     /// `EAGAIN`.
     #[error("the call has done nothing, and may succeed if it is made again")]
     TryAgain,
+    /// `ETXTBSY`.
+    #[error("a file cannot be both run and written")]
+    TextBusy,
     /// `EIO`.
     #[error("the kernel's copy of the file can no longer be used")]
     Unusable,

@@ -5,6 +5,7 @@ use larkfs_fs::{Attr, Handle, Name, Refusal, Revocation, Seek, SetAttr};
 use scopeguard::ScopeGuard;
 
 use crate::error::{Error, Result};
+use crate::executables::Use;
 use crate::ids::{Fh, Vnode};
 use crate::names::new_inode;
 use crate::pages::WHOLE_FILE;
@@ -93,6 +94,7 @@ impl Vfs {
         let was_closed = self.pages.of(vnode).is_none();
         let (pages, fh) =
             (self.pages.add_handle(vnode), self.handles.add(handle, vnode, false, flags, origin.uid));
+        self.executables.add(vnode, fh, flags);
         // No token covers the pages of a closed file, so they are kept only if it is known not to have changed.
         let present = self.client.cached_attr(vnode.ino()).filter(|_| self.client.holds_map(vnode.ino()));
         let are_stale = self.vnodes.with(vnode, |known| {
@@ -102,6 +104,7 @@ impl Vfs {
                 && std::mem::replace(&mut known.contents, Contents::Nothing) != Contents::Nothing
         });
         if are_stale {
+            self.vnodes.with(vnode, |known| known.cached_bytes = 0);
             self.host.spawn(pages.sweep(WHOLE_FILE));
         } else if was_closed && self.vnodes.with(vnode, |known| known.contents != Contents::Nothing) {
             pages.note_present(&WHOLE_FILE);
@@ -114,6 +117,8 @@ impl Vfs {
 
     async fn prepare_pages(&self, vnode: Vnode, attr: &Attr, flags: OpenFlags) -> Result<()> {
         let pages = self.pages.of(vnode).expect("it has a handle");
+        Use::of(flags).map_or(Ok(()), |wanted| self.executables.check(vnode, wanted))?;
+        self.allow_for_sweep(vnode, 0).await?;
         // The keeper has been told of the handle, so a later lapse will not miss it.
         self.lapses.in_time().await;
         pages.swept().await;
@@ -170,6 +175,7 @@ impl Vfs {
     /// Also lets go of the `flock` that was taken through the handle.
     pub fn release(&self, fh: Fh) {
         let Some(pages) = self.handles.vnode(fh).and_then(|vnode| self.pages.of(vnode)) else { return };
+        self.executables.remove(pages.vnode(), fh);
         if pages.writing.stores.are_waiting() {
             let vfs = self.shared();
             return self.host.spawn(async move {
@@ -180,5 +186,8 @@ impl Vfs {
         self.remove_mapper(&pages, fh);
         self.handles.remove(fh);
         self.pages.remove_handle(pages.vnode());
+        if self.pages.of(pages.vnode()).is_none() {
+            self.ranks.borrow_mut().remove(pages.vnode());
+        }
     }
 }

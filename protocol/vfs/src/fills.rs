@@ -29,6 +29,7 @@ impl Vfs {
         let (pages, asked) = (self.pages.of(vnode).ok_or(Error::Unusable)?, offset..offset + len as u64);
         let request = pages.lock(asked.clone());
         self.announce_lingering(&pages).await;
+        self.allow_for_sweep(vnode, len as u64).await?;
         let (mut times_overtaken, mut unsettled_tries) = (0, 0);
         loop {
             request.end_serving();

@@ -4,6 +4,8 @@
 //! [`Note::Timed`], and drops the pages of each [`Note::Open`]. Until there is a new deadline it answers write-backs
 //! itself. The node is given those, and all other requests, in their order.
 
+use std::time::Duration;
+
 use larkfs_base::Instant;
 
 use crate::notes::{Note, NoteId};
@@ -14,6 +16,12 @@ pub trait Keeper {
 
     /// How many lapses have begun. Their sweeps go on whatever the node does.
     fn lapses(&self) -> u64;
+
+    /// The kernel has the true size of every open file again.
+    fn note_recovery(&self, lapse: u64);
+
+    /// How long it takes to drop so much of one file.
+    fn sweep_time(&self, bytes: u64) -> Duration;
 
     /// False if the machine could sleep with no lapse, since the kernel's timeouts stand still meanwhile.
     fn allows_timeouts(&self) -> bool;

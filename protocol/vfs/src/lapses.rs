@@ -17,13 +17,13 @@ use crate::notes::{Note, Noted, Notes};
 use crate::vfs::Vfs;
 
 /// The time that the keeper has for its work.
-const MARGIN: Duration = Duration::from_millis(500);
+pub(crate) const MARGIN: Duration = Duration::from_millis(500);
 
 type NotedVnodes = RefCell<BTreeMap<Vnode, Noted>>;
 
 pub(crate) struct Lapses {
     view: View,
-    keeper: Rc<dyn Keeper>,
+    pub keeper: Rc<dyn Keeper>,
     pub notes: Notes,
     /// The deadline that the keeper was last given.
     told: Cell<Option<Instant>>,
@@ -92,20 +92,5 @@ impl Vfs {
         self.lapses.is_suspended.set(is_suspended);
         self.lapses.deadline();
         self.lapses.view.lease_changed().notify();
-    }
-
-    pub(crate) async fn keep_deadline_ahead(self: Rc<Self>) {
-        let mut lapses = self.lapses.keeper.lapses();
-        let renew = || {
-            self.lapses.deadline();
-            let new = self.lapses.keeper.lapses() - lapses;
-            if new > 0 {
-                lapses += new;
-                self.host.meters().add("mount_lapses", new);
-                self.pages.all().iter().for_each(|pages| pages.note_removal());
-            }
-            false
-        };
-        self.lapses.view.lease_changed().wait_until(renew).await
     }
 }

@@ -9,8 +9,9 @@
 //! | `ids`, `types`, `error` | The arguments and replies of requests. |
 //! | `kernel` | What Linux can be made to do. |
 //! | `keeper`, `lapses` | The deadline, at which the keeper empties the kernel's caches. |
+//! | `slow_files`, `recovery` | Files that the keeper needs longer for; catching up after a lapse. |
 //! | `notes`, `restarts` | What outlives the node's process, and how the next goes on from there. |
-//! | `handles` | Open files and directories. |
+//! | `handles`, `executables` | Open files and directories. |
 //! | `vnodes`, `errands` | What the kernel has been told, and what the node's own calls on the mount are for. |
 //! | `gates`, `settling` | Timeouts of attributes; making the kernel's sizes and rights true. |
 //! | `pages`, `fills` | Dropping pages, and filling them. |
@@ -22,6 +23,7 @@
 mod attributes;
 mod errands;
 mod error;
+mod executables;
 mod files;
 mod fills;
 mod gates;
@@ -38,10 +40,12 @@ mod names;
 mod notes;
 mod pages;
 mod recalls;
+mod recovery;
 mod renames;
 mod restarts;
 mod rights;
 mod settling;
+mod slow_files;
 mod types;
 mod upkeep;
 mod vfs;

@@ -16,6 +16,10 @@ pub enum Note {
     /// It is a directory that the kernel has, or a file whose name may have a timeout.
     Named(Vnode),
     Open(OpenHandle),
+    /// The open file is to be swept after all of a lower rank. One with no such note has rank 0.
+    Slow(Vnode, u8),
+    /// The open file has grown during the latest lapse.
+    Outgrown(Vnode),
 }
 
 impl Note {

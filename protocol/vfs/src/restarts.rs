@@ -16,7 +16,9 @@ impl Vfs {
             match note {
                 Note::Timed(vnode) => _ = self.kernel.expire(vnode),
                 Note::Named(vnode) => named.push((vnode, noted)),
+                Note::Slow(..) | Note::Outgrown(_) => {}
                 Note::Open(open) => {
+                    self.executables.add(open.vnode, open.fh, open.flags);
                     self.handles.inherit(open, noted);
                     if !open.is_directory {
                         let pages = self.vnodes.with(open.vnode, |_| self.pages.add_handle(open.vnode));

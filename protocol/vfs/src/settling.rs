@@ -132,6 +132,7 @@ impl Vfs {
         if self.client.size(vnode.ino()).is_some_and(|present| present < size) {
             return false;
         }
+        self.note_outgrown(vnode);
         self.note_growth(vnode, size);
         let raised = self.kernel.raise_size(vnode, size).map(|()| None);
         self.watch(vnode, raised, |copy| copy.size >= size).await;

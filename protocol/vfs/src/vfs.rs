@@ -1,5 +1,6 @@
 //! What all requests share.
 
+use std::cell::RefCell;
 use std::rc::{Rc, Weak};
 
 use futures::channel::oneshot;
@@ -8,6 +9,7 @@ use larkfs_host::Host;
 use larkfs_map::View;
 
 use crate::errands::Errands;
+use crate::executables::Executables;
 use crate::gates::Gates;
 use crate::handles::Handles;
 use crate::keeper::Keeper;
@@ -17,8 +19,10 @@ use crate::loans::Loans;
 use crate::moves::Moves;
 use crate::pages::Pages;
 use crate::recalls::Recalls;
+use crate::recovery::Recovery;
 use crate::renames::LastLookups;
 use crate::settling::Settling;
+use crate::slow_files::Ranks;
 use crate::vnodes::Vnodes;
 
 /// The file system, as one kernel sees it.
@@ -36,6 +40,9 @@ pub struct Vfs {
     pub(crate) loans: Loans,
     pub(crate) moves: Moves,
     pub(crate) last_lookups: LastLookups,
+    pub(crate) executables: Executables,
+    pub(crate) ranks: RefCell<Ranks>,
+    pub(crate) recovery: Recovery,
     this: Weak<Vfs>,
 }
 
@@ -62,13 +69,16 @@ impl Vfs {
             loans: Loans::default(),
             moves: Moves::default(),
             last_lookups: LastLookups::default(),
+            executables: Executables::default(),
+            ranks: RefCell::default(),
+            recovery: Recovery::default(),
             client,
             kernel,
             lapses,
             this: recalls.0.get_or_init(|| this.clone()).clone(),
         });
         vfs.inherit(inherited.unwrap_or_default());
-        host.spawn(vfs.clone().keep_deadline_ahead());
+        host.spawn(vfs.clone().recover_from_lapses(view.clone()));
         host.spawn(vfs.clone().keep_tidy());
         host.spawn(vfs.clone().keep_up_with_moves(view.clone()));
         vfs

@@ -76,6 +76,10 @@ pub(crate) struct Known {
     /// Of a FIFO. The kernel opens those without asking, so one that is in use can be deleted.
     pub last_attr: Option<Box<Attr>>,
     pub contents: Contents,
+    /// The kernel has no more of it than this.
+    pub cached_bytes: u64,
+    /// The highest rank (see `slow_files`) that its manager is known to allow for.
+    pub announced_rank: u8,
 
     /// The name that it was last given under.
     place: Option<Place>,
@@ -105,6 +109,8 @@ impl Known {
             is_imposed: false,
             last_attr: None,
             contents: Contents::Unknown,
+            cached_bytes: 0,
+            announced_rank: 0,
             place: None,
             names_version: 0,
             has_other_names: true,

@@ -84,6 +84,9 @@ impl Vfs {
         let (mut stale, mut _overwriting) = (is_cached.then(|| aim.clone()), None);
         let written = async {
             let handle = self.handle_for_change(&pages, fh).await?;
+            if is_cached {
+                self.allow_for_sweep(vnode, len.next_multiple_of(PAGE_BYTES)).await?;
+            }
             let place = self.place(origin, &pages, handle, offset, flags.append).await?;
             self.client.wait_for_room(handle, data.len()).await?;
             match place {

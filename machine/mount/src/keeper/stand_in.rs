@@ -1,23 +1,26 @@
 //! What the keeper does with requests during a lapse. It understands no data, so it spools them for the node.
 //!
-//! It answers only write-backs, which the sweep waits for; calls that keep a killed program from ending; and, once no node
-//! is expected any more, all the rest.
+//! It answers only its own calls; write-backs, which the sweep waits for; calls that keep a killed program from ending; and,
+//! once no node is expected any more, all the rest.
 
+use std::os::fd::AsFd;
 use std::process;
 use std::sync::atomic::Ordering::SeqCst;
 use std::time::Duration;
 
 use larkfs_base::Instant;
 use larkfs_runtime::now;
+use larkfs_vfs::{Fh, OpenReply, Vnode};
 use rustix::io::Errno;
 
 use super::LOOK_INTERVAL;
 use super::sweep::Sweep;
 use crate::connection::Connection;
+use crate::linux::caches;
 use crate::patience::{is_forsaken, is_gone};
 use crate::shared::{Holder, Slot};
-use crate::wire::Request;
-use crate::wire::abi::{LkIn, SetattrIn, op, set};
+use crate::wire::abi::{Attr, AttrOut, HandleIn, LkIn, OpenOut, SetattrIn, op, set};
+use crate::wire::{Reply, Request};
 
 const REQUESTS_PER_ROUND_MAX: usize = 256;
 /// The kernel writes no page back while a truncation waits.
@@ -49,9 +52,11 @@ impl StandIn<'_> {
             let Some(request) = slot.request() else { continue };
             if request.is_write_back() {
                 self.answer_write_back(slot, &request);
+            } else if shared.is_keepers(request.header.pid) {
+                self.answer_own(slot, &request);
             } else if slot.holder() != Holder::Spool {
                 continue;
-            } else if now() >= shared.refusing_from.get() {
+            } else if now() >= shared.refusing_from.get() || closes_own_file(&request) {
                 self.refuse(slot, &request, Errno::NOTCONN);
             } else if looks && is_forsaken(&request) || slot.is_untouched() && is_in_the_way(&request, sweep)
             {
@@ -90,10 +95,28 @@ impl StandIn<'_> {
         }
     }
 
+    /// The kernel is made to throw away any attributes that it is given.
+    fn answer_own(&self, slot: &Slot, request: &Request) {
+        let (device, attr) = (&self.connection.device, Attr { mode: libc::S_IFDIR, ..Attr::default() });
+        let opened = OpenReply { fh: Fh::OF_ERRANDS, direct_io: false, keep_cache: true, no_flush: true };
+        let reply = match request.header.opcode {
+            op::GETATTR if request.vnode() == Vnode::ROOT => {
+                Ok(Reply::of(&AttrOut { attr, ..AttrOut::default() }))
+            }
+            op::OPEN => Ok(Reply::of(&OpenOut::from(opened))),
+            _ => Err(Errno::NODATA),
+        };
+        if device.is_pending(request.header.unique) {
+            caches::expire(device.0.as_fd(), request.vnode());
+            device.reply(request.header.unique, reply);
+            self.discard(slot, request);
+        }
+    }
+
     fn refuse(&self, slot: &Slot, request: &Request, errno: Errno) {
-        let (Connection { device, shared, memory, nodes_bell, .. }, unique) =
-            (self.connection, request.header.unique);
+        let (Connection { device, shared, .. }, unique) = (self.connection, request.header.unique);
         let must_take_effect = match request.header.opcode {
+            _ if closes_own_file(request) => false,
             op::RELEASE | op::RELEASEDIR => true,
             // These give up locks. Any number can come, and the release of their handle does the same later.
             op::FLUSH => !shared.slots.is_half_full(),
@@ -105,17 +128,33 @@ impl StandIn<'_> {
         };
         if must_take_effect {
             slot.set_answered(unique);
+        }
+        if must_take_effect || self.discard(slot, request) {
             device.reply(unique, Err(errno));
-        } else if slot.pass(Holder::Spool, self.me) {
-            if slot.request().is_none_or(|it| it.header.unique != unique) {
-                shared.slots.spool(slot, self.me);
-                return nodes_bell.ring();
-            }
-            device.reply(unique, Err(errno));
-            shared.slots.take_whole(slot, memory);
-            shared.slots.free(slot);
         }
     }
+
+    /// False if the node has taken the request.
+    fn discard(&self, slot: &Slot, request: &Request) -> bool {
+        let Connection { shared, memory, nodes_bell, .. } = self.connection;
+        if !slot.pass(Holder::Spool, self.me) {
+            return false;
+        }
+        let is_same = slot.request().is_some_and(|it| it.header.unique == request.header.unique);
+        if is_same {
+            shared.slots.take_whole(slot, memory);
+            shared.slots.free(slot);
+        } else {
+            shared.slots.spool(slot, self.me);
+            nodes_bell.ring();
+        }
+        is_same
+    }
+}
+
+fn closes_own_file(request: &Request) -> bool {
+    matches!(request.header.opcode, op::FLUSH | op::RELEASE)
+        && request.peek().is_some_and(|HandleIn { fh }| Fh(fh) == Fh::OF_ERRANDS)
 }
 
 fn is_in_the_way(request: &Request, sweep: &Sweep) -> bool {

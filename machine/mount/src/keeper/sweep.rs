@@ -4,9 +4,9 @@
 //! nothing yet, so the sweep goes round them, and leaves behind any thread that has met one. A page can also stay locked
 //! because its reader lacks a core. Nothing says which page that is, so the range of a drop that takes long is halved.
 //!
-//! Files take turns, a step at a time, so that large ones do not delay the rest.
+//! Files of one rank take turns, a step at a time, so that large ones do not delay the rest.
 
-use std::collections::{BTreeMap, BTreeSet, VecDeque};
+use std::collections::{BTreeMap, BTreeSet};
 use std::ops::Range;
 use std::os::fd::AsFd;
 use std::sync::{Arc, Mutex, MutexGuard, PoisonError};
@@ -32,6 +32,7 @@ const STUCK_THREADS_MAX: usize = 256;
 
 #[derive(Clone)]
 struct Piece {
+    rank: u8,
     vnode: Vnode,
     bytes: Range<u64>,
     step_bytes: u64,
@@ -46,7 +47,8 @@ struct Running {
 
 #[derive(Default)]
 struct Work {
-    queued: VecDeque<Piece>,
+    /// By rank, and then by number.
+    queued: BTreeMap<(u8, u64), Piece>,
     running: BTreeMap<u64, Running>,
     last_number: u64,
     threads_starting: usize,
@@ -65,10 +67,11 @@ impl Sweep {
     }
 
     /// Takes the place of any earlier one.
-    pub fn begin(&mut self, files: Vec<Vnode>) {
-        let whole = |vnode| Piece { vnode, bytes: 0..u64::MAX, step_bytes: STEP_BYTES };
+    pub fn begin(&mut self, ranks: BTreeMap<Vnode, u8>) {
+        let whole = |(vnode, rank)| Piece { rank, vnode, bytes: 0..u64::MAX, step_bytes: STEP_BYTES };
         let mut work = lock(&self.work);
-        work.queued = BTreeSet::from_iter(files).into_iter().map(whole).collect();
+        work.queued.clear();
+        work.queue(ranks.into_iter().map(whole));
         work.running.clear();
         self.avoided.clear();
     }
@@ -133,7 +136,7 @@ impl Sweep {
 fn drop_pieces(device: &Device, shared: &Mutex<Work>) {
     let mut work = lock(shared);
     work.threads_starting -= 1;
-    while let Some(piece) = work.queued.pop_front() {
+    while let Some((_, piece)) = work.queued.pop_first() {
         work.last_number += 1;
         let (number, vnode, step, began) =
             (work.last_number, piece.vnode, piece.first_step(), Instant::now());
@@ -145,11 +148,18 @@ fn drop_pieces(device: &Device, shared: &Mutex<Work>) {
         let Some(Running { piece, .. }) = work.running.remove(&number) else { return };
         let step_bytes = if is_quick { piece.step_bytes.saturating_mul(64) } else { STEP_BYTES };
         let rest = Piece { step_bytes, ..piece.clone() }.within(piece.first_step().end..u64::MAX);
-        work.queued.extend(rest);
+        work.queue(rest);
     }
 }
 
 impl Work {
+    fn queue(&mut self, pieces: impl IntoIterator<Item = Piece>) {
+        for piece in pieces {
+            self.last_number += 1;
+            self.queued.insert((piece.rank, self.last_number), piece);
+        }
+    }
+
     fn is_done(&self) -> bool {
         self.queued.is_empty() && self.running.is_empty()
     }
@@ -158,22 +168,21 @@ impl Work {
         let overlaps = |piece: &Piece| piece.vnode == vnode && piece.within(locked.clone()).is_some();
         let mut cut =
             Vec::from_iter(self.running.extract_if(.., |_, it| overlaps(&it.piece)).map(|(_, it)| it.piece));
-        cut.extend(self.queued.iter().filter(|it| overlaps(it)).cloned());
-        self.queued.retain(|it| !overlaps(it));
+        cut.extend(self.queued.extract_if(.., |_, it| overlaps(it)).map(|(_, it)| it));
         for piece in cut {
-            self.queued.extend(
-                [0..locked.start, locked.end..u64::MAX].into_iter().filter_map(|it| piece.within(it)),
-            );
+            self.queue([0..locked.start, locked.end..u64::MAX].into_iter().filter_map(|it| piece.within(it)));
         }
     }
 
     fn halve_stuck(&mut self, now: Instant) {
+        let mut rests = Vec::new();
         for Running { piece, halve_at, .. } in self.running.values_mut().filter(|it| it.halve_at <= now) {
             let step = piece.first_step();
             let middle = step.start.midpoint(step.end).next_multiple_of(page_bytes()).min(step.end);
-            self.queued.extend(Piece { step_bytes: STEP_BYTES, ..piece.clone() }.within(middle..u64::MAX));
+            rests.extend(Piece { step_bytes: STEP_BYTES, ..piece.clone() }.within(middle..u64::MAX));
             (piece.bytes.end, *halve_at) = (middle, now + HALVING_INTERVAL);
         }
+        self.queue(rests);
     }
 }
 

@@ -174,6 +174,10 @@ pub fn subordinate_uids() -> Vec<Range<u32>> {
     fs::read_to_string("/etc/subuid").unwrap_or_default().lines().filter_map(range).collect()
 }
 
+pub fn this_thread() -> u32 {
+    rustix::thread::gettid().as_raw_nonzero().get().unsigned_abs()
+}
+
 pub fn read(thread: u32, file: &str) -> Option<String> {
     Some(String::from_utf8_lossy(&fs::read(format!("/proc/{thread}/{file}")).ok()?).into_owned())
 }

@@ -18,6 +18,8 @@ use larkfs_vfs::{ErrandId, Finished};
 use rustix::fs::{Mode, OFlags};
 use rustix::process::{Pid, Signal};
 
+use super::callers::this_thread;
+
 const IDLE_THREADS_MAX: usize = 4;
 const STACK_BYTES: usize = 128 * 1024;
 const RETRY_PAUSE: Duration = Duration::from_millis(20);
@@ -137,10 +139,6 @@ impl Errands {
 
 fn spawn(work: impl FnOnce() + Send + 'static) -> io::Result<()> {
     thread::Builder::new().name("errand".into()).stack_size(STACK_BYTES).spawn(work).map(drop)
-}
-
-fn this_thread() -> u32 {
-    rustix::thread::gettid().as_raw_nonzero().get().unsigned_abs()
 }
 
 #[expect(unsafe_code)]

@@ -1,0 +1,137 @@
+"""What the keeper does for a node that is silent, and what becomes of the mount when the keeper itself fails."""
+
+import os
+import signal
+import time
+from pathlib import Path
+
+from actors import Actor
+from scenario import down, equal, eventually, fault, main, save, scenario, sh
+
+MIB = 1 << 20
+# Longer than a lease.
+LAPSE_SECONDS = 3
+
+
+def keeper_of(dir):
+    mounts = [line.split() for line in Path("/proc/self/mounts").read_text().splitlines()]
+    data = [source for source, mount, *_ in mounts if mount == str(dir.parent)][-1]
+    return int(Path(data, "keeper").read_text().split()[0])
+
+
+def assert_waits(program, line):
+    program.begins(line)
+    assert not program.has_answered(0.3), f"{line} gave {program.answer()!r:.100} on a node that is away"
+
+
+@scenario
+def a_sweep_goes_round_the_pages_that_waiting_calls_have_locked(a, b, *_):
+    for by in "pause", "kill", "cut":
+        (a / by).write_bytes(b"o" * 32 * MIB)
+        begin = f"m = Mapping(f := os.open('{by}', O_RDONLY), 32 << 20, advice=1)"
+        with Actor(b, begin) as filler, Actor(b, begin, "m.load(31 << 20, 1)") as looker:
+            fault(by, 1)
+            filler.begins("os.posix_fadvise(f, 0, 2 << 20, os.POSIX_FADV_WILLNEED), m.load(9 << 20, 1)")
+            save(a / by, b"n", 31 * MIB)
+            assert_waits(looker, "m.load(31 << 20, 1)")
+            fault({"pause": "resume", "kill": "restart", "cut": "heal"}[by], 1)
+            equal((filler.answer(), looker.answer()), ((None, b"o"), b"n"))
+        fault("await-health", 0)
+
+
+@scenario
+def stores_that_the_keeper_has_taken_are_saved_once_the_node_is_back(a, b, *_):
+    for by in "pause", "kill":
+        (a / by).write_bytes(b"o" * 4 * MIB)
+        with Actor(b, f"m = Mapping(os.open('{by}', O_RDWR), 4 << 20, True)", "m.store(0, b'n' * (3 << 20))") as job:
+            with down(1, by=by):
+                time.sleep(LAPSE_SECONDS)
+                assert_waits(job, "m.load((3 << 20) - 1, 2)")
+            equal(job.answer(), b"no")
+            job.does("m.sync()")
+            equal((a / by).read_bytes().count(b"n"), 3 * MIB)
+
+
+@scenario
+def a_copy_does_not_stop_at_the_old_end_of_a_file(a, b, *_):
+    for by in "pause", "kill":
+        sh("printf old > grown; printf same > same", a)
+        begin = "grown, same, out = os.open('grown', 0), os.open('same', 0), os.open('out', O_WRONLY | O_CREAT)"
+        with Actor(b, begin) as sender, Actor(b, begin) as copier, Actor(b, begin) as bystander:
+            with down(1, by=by):
+                save(a / "grown", b"more", 3)
+                assert_waits(sender, "os.sendfile(os.memfd_create('copy'), grown, 3, 99)")
+                assert_waits(copier, "os.copy_file_range(grown, out, 99, 3)")
+                assert_waits(bystander, "os.copy_file_range(same, out, 99)")
+            equal((sender.answer(), copier.answer(), bystander.answer()), (4, "EPERM", 4))
+            copier.gets(4, "os.copy_file_range(grown, out, 99, 3)")
+
+
+@scenario
+def a_running_program_cannot_be_overwritten_nor_a_half_written_one_run(a, b, *_):
+    sh("cp /bin/sleep running; cp /bin/sleep written", a)
+    with Actor(b, "from subprocess import Popen", "job = Popen(['./running', '60'])") as user:
+        user.does("f = os.open('written', O_WRONLY)")
+        user.gets("ETXTBSY", "os.open('running', O_RDWR)", "os.truncate('running', 0)", "Popen('./written').pid")
+        user.does("job.kill(), job.wait(), os.close(f), os.open('running', O_RDWR)")
+        user.gets(0, "Popen(['./written', '0']).wait()")
+
+
+@scenario
+def programs_can_be_killed_while_their_node_is_away(a, b, *_):
+    (a / "f").write_text("old")
+    for by in "pause", "kill":
+        calls = "os.mkdir('never')", "Mapping(f, 3).load(0, 3)", "os.sendfile(os.memfd_create('copy'), f, 0, 3)"
+        programs = [Actor(b, "f = os.open('f', O_RDONLY)") for _ in calls]
+        with down(1, by=by):
+            time.sleep(LAPSE_SECONDS)
+            for program, call in zip(programs, calls, strict=True):
+                with program:
+                    assert_waits(program, call)
+    equal(os.listdir(b), ["f"])
+
+
+@scenario
+def a_keeper_that_is_killed_or_frozen_is_replaced(a, b, *_):
+    (a / "f").write_text("00")
+    with Actor(b, "m = Mapping(os.open('f', O_RDONLY), 2)", "m.load(0, 2)") as job:
+        for harm in signal.SIGKILL, signal.SIGSTOP:
+            os.kill(former := keeper_of(b), harm)
+            eventually(lambda former=former: keeper_of(b) != former)
+            with down(1, by="kill"):
+                save(a / "f", b"%02d" % harm)
+                assert_waits(job, "m.load(0, 2)")
+            equal(job.answer(), b"%02d" % harm)
+        os.kill(former, signal.SIGCONT)
+        eventually(lambda: not Path(f"/proc/{former}/fd/0").exists())
+
+
+@scenario
+def reads_stop_by_themselves_if_the_keeper_is_frozen_with_its_node(a, b, *_):
+    (a / "f").write_text("old")
+    with Actor(b, "f = os.open('f', O_RDONLY)", "os.pread(f, 3, 0)") as job:
+        with down(1, by="pause"):
+            os.kill(keeper := keeper_of(b), signal.SIGSTOP)
+            try:
+                save(a / "f", b"new")
+                assert_waits(job, "os.pread(f, 3, 0)")
+            finally:
+                os.kill(keeper, signal.SIGCONT)
+        equal(job.answer(), b"new")
+
+
+@scenario
+def a_stop_saves_everything_and_open_files_work_again_after_the_next_start(a, b, *_):
+    (a / "mapped").write_text("old")
+    with Actor(b, "m = Mapping(os.open('mapped', O_RDWR), 3, True)", "m.store(0, b'new')") as job:
+        job.does("log = os.open('log', O_WRONLY | O_CREAT)", "os.write(log, b'first')")
+        with down(1, by="stop"):
+            equal([(a / name).read_text() for name in ("mapped", "log")], ["new", "first"])
+            job.gets("ENOTCONN", "os.write(log, b'lost')", "os.listdir()")
+            job.gets(b"", "m.load(0, 3)")
+        job.gets(b"new", "m.load(0, 3)")
+        job.does("os.write(log, b' second'), os.close(log)")
+    equal((a / "log").read_text(), "first second")
+
+
+main()

@@ -1,0 +1,67 @@
+//! Catching up after a lapse. `sendfile` and its kin go by the kernel's size without asking, so the keeper holds each such
+//! call until that is true, and goes on doing so until every open file has been settled.
+
+use std::cell::{Cell, RefCell};
+use std::collections::BTreeMap;
+use std::rc::Rc;
+use std::time::Duration;
+
+use futures::{StreamExt, stream};
+use larkfs_map::View;
+
+use crate::ids::Vnode;
+use crate::notes::{Note, Noted};
+use crate::pages::STUCK_AFTER;
+use crate::vfs::Vfs;
+
+const SETTLINGS_AT_ONCE_MAX: usize = 32;
+/// By then the keeper has long dealt with the calls that it was holding.
+const OUTGROWN_FOR: Duration = Duration::from_secs(10);
+
+#[derive(Default)]
+pub(crate) struct Recovery {
+    /// The latest lapse after which the node has caught up.
+    recovered: Cell<u64>,
+    outgrown: RefCell<BTreeMap<Vnode, Option<Noted>>>,
+}
+
+impl Vfs {
+    /// Also keeps the deadline ahead.
+    pub(crate) async fn recover_from_lapses(self: Rc<Self>, view: View) {
+        let (mut seen, mut _recovery) = (0, None);
+        loop {
+            let ended =
+                || self.lapses.deadline().map(|_| self.lapses.keeper.lapses()).filter(|&it| it != seen);
+            seen = view.lease_changed().wait_for(ended).await;
+            self.pages.all().iter().for_each(|pages| pages.note_removal());
+            _recovery = Some(self.host.spawn_scoped(self.clone().recover(seen)));
+        }
+    }
+
+    async fn recover(self: Rc<Self>, lapse: u64) {
+        let settle = async |vnode: Vnode| {
+            while let Ok(attr) = self.client.peek(vnode.ino()).await
+                && !self.settle(vnode, &attr).await
+                && *self.kernel_sizes(vnode).start() < attr.size
+            {
+                self.host.sleep(STUCK_AFTER).await;
+            }
+        };
+        stream::iter(self.pages.all())
+            .for_each_concurrent(SETTLINGS_AT_ONCE_MAX, |pages| settle(pages.vnode()))
+            .await;
+        self.host.meters().add("mount_recoveries", 1);
+        self.recovery.recovered.set(lapse);
+        self.lapses.keeper.note_recovery(lapse);
+        self.host.sleep(OUTGROWN_FOR).await;
+        self.recovery.outgrown.take();
+    }
+
+    /// The kernel's size of an open file is about to be raised for another machine's writes.
+    pub(crate) fn note_outgrown(&self, vnode: Vnode) {
+        if self.recovery.recovered.get() != self.lapses.keeper.lapses() {
+            let note = || self.lapses.notes.write(&Note::Outgrown(vnode));
+            self.recovery.outgrown.borrow_mut().entry(vnode).or_insert_with(note);
+        }
+    }
+}
