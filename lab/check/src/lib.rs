@@ -13,6 +13,7 @@ mod noise;
 mod posix;
 mod recorder;
 mod rules;
+pub mod snapshots;
 mod workload;
 
 pub use history::{Call, Event, History, Line, Nanos, Outage, OutageKind, Reply};

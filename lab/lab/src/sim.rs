@@ -64,6 +64,11 @@ pub struct Sim {
     /// Back the machines up in turn amid the faults. Then restore several at once, or lose the council, and run accept-loss
     #[arg(long, conflicts_with_all = ["fuzz", "lone_fault", "cramped", "heavy"])]
     disaster: bool,
+    // It is off because reading whole snapshots makes a seed slower (journal/snapshots.md). Turn it on after
+    // changing a shard or a manager.
+    /// Take, read and drop snapshots amid the faults, and check them
+    #[arg(long)]
+    snapshots: bool,
     // It judges no answers. 1,000 seeds found nothing (journal/model.md), and a later one found a panic.
     /// Mangle messages, and check only that no node panics
     #[arg(long)]
@@ -93,6 +98,7 @@ impl Sim {
         let scenarios = seeds.take(self.runs).map(|seed| {
             let mut drawn =
                 Scenario { fuzzed: self.fuzz, heavy: self.heavy, zones: self.zones, ..Scenario::draw(seed) };
+            drawn.snapshots = self.snapshots;
             (drawn.kernel, drawn.plan.new_mount) = (self.kernel, self.new_mount || self.kernel);
             let drawn = if self.retire { drawn.with_retirement() } else { drawn };
             let drawn = if self.disaster { drawn.with_disaster() } else { drawn };

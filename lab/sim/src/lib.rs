@@ -18,6 +18,7 @@ mod room;
 mod run;
 mod scenario;
 mod sickness;
+mod snapshots;
 mod studio;
 
 pub use batch::{Tally, run_seeds};

@@ -82,6 +82,7 @@ pub fn run(scenario: &Scenario) -> Verdict {
         );
     }
     check_turns(&studio, &mut report);
+    studio.snapshots.check(&mut report);
     studio.fills.check(&history, &mut report);
     if let Some(call) = history.hung_before_a_crash(MISSING_NODES_WAIT + STALL_MAX).find(|it| it.is_hurried())
     {
@@ -134,6 +135,7 @@ pub(crate) fn form(studio: &mut Studio) -> Result<(), String> {
 
 fn stages(studio: &mut Studio) -> Result<(), String> {
     form(studio)?;
+    crate::snapshots::begin(studio)?;
     let mut nemesis = Nemesis::default();
     let heavy = studio.scenario.heavy.then(|| HeavyRun::start(studio));
     strike_under_load(studio, &mut nemesis);
@@ -145,6 +147,7 @@ fn stages(studio: &mut Studio) -> Result<(), String> {
     nemesis.end_drain(studio);
     audit(studio, true)?;
     heavy.map_or(Ok(()), |heavy| heavy.finish(studio))?;
+    crate::snapshots::finish(studio, nemesis.victim)?;
     if let Err(unhealthy) = wait_for_health(studio, "healing") {
         // Full disks have no room for the share of a node that is gone for good.
         if !is_one_gone || studio.fullness() < FULL {

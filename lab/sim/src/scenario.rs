@@ -129,6 +129,8 @@ pub struct Scenario {
     pub heavy: bool,
     /// Set to put the model of Linux, with its caches, between the workers and their nodes.
     pub kernel: bool,
+    /// Set to take, read and drop snapshots amid the faults.
+    pub snapshots: bool,
     /// Set to follow the faults with more than the cluster can mend by itself.
     pub disaster: Option<Disaster>,
 }
@@ -265,6 +267,7 @@ impl Scenario {
             fuzzed: false,
             heavy: false,
             kernel: false,
+            snapshots: false,
             disaster: None,
             lost_after: millis(one_of(random, &[3_000, 20_000])),
             latecomers: 0,

@@ -6,7 +6,7 @@ use std::rc::Rc;
 use std::time::Duration;
 
 use larkfs_base::Ino;
-use larkfs_check::{Line, Mount, Nanos, Outage, OutageKind, Part, Worker};
+use larkfs_check::{Line, Mount, Nanos, Outage, OutageKind, Part, Worker, snapshots};
 use larkfs_host::{Host, Task};
 use larkfs_kernel::Linux;
 use larkfs_map::Petition;
@@ -58,6 +58,7 @@ pub(crate) struct Studio {
     pub first_backups: Vec<DiskImage>,
     pub is_working: Rc<Cell<bool>>,
     pub fills: Fills,
+    pub snapshots: Rc<snapshots::Record>,
     pub world: World,
 }
 
@@ -119,6 +120,7 @@ impl Studio {
             first_backups: Vec::new(),
             is_working: Rc::default(),
             fills: Fills::default(),
+            snapshots: Rc::default(),
             world,
         };
         studio.boot(0, Entry::New);
@@ -277,6 +279,10 @@ impl Studio {
             if let Some(archive) = self.archive.clone() {
                 let work = archive.work(node.clone(), self.random.u64(..), mount.stopwatch.clone());
                 started.push((mount.host.spawn_scoped(work), Rc::new(Cell::new(true))));
+            }
+            if self.scenario.snapshots {
+                let (record, is_working) = (self.snapshots.clone(), self.is_working.clone());
+                started.push(crate::snapshots::start(record, node, mount, self.random.u64(..), is_working));
             }
             *workers = started;
         }

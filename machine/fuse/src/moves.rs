@@ -167,6 +167,8 @@ pub(crate) mod tests {
             rights_version: 0,
             names_version: 0,
             emptyings: 0,
+            written_in: Default::default(),
+            scratch: Default::default(),
             stamps: Default::default(),
         }
     }

@@ -1,9 +1,12 @@
 //! The operator's commands. Each asks a running node, in steps, and prints what it learns.
 
+mod backup;
 mod check;
 mod files;
 mod loss;
 mod members;
+mod restore;
+mod snapshots;
 mod status;
 mod top;
 
@@ -14,6 +17,7 @@ use std::time::Duration;
 use anyhow::Result;
 use clap::{Args, Subcommand};
 use indicatif::{ProgressBar, ProgressStyle};
+use pollster::block_on;
 use serde::Serialize;
 use serde::de::DeserializeOwned;
 
@@ -66,6 +70,69 @@ pub enum Command {
         json: bool,
         /// A file or directory on a larkfs mount.
         path: PathBuf,
+    },
+    /// Take, list, pin and drop snapshots of the whole cluster, and set their schedule.
+    #[command(subcommand)]
+    Snapshot(snapshots::Command),
+    /// List the distinct versions that snapshots have of a file.
+    Versions {
+        /// Print JSON.
+        #[arg(long)]
+        json: bool,
+        /// A path on a larkfs mount. It need not exist any more.
+        path: PathBuf,
+    },
+    /// Put a file or a tree back as a snapshot has it.
+    ///
+    /// Deleted files come back without being copied. Names that are newer than the snapshot are left alone.
+    /// A snapshot is taken first, so the restore can be undone. Any user may restore what they could have read
+    /// and written. Exits with 2 if some names could not be restored, and with 3 on an error.
+    Restore {
+        /// The snapshot [default: the newest that differs from the present]
+        #[arg(long, value_name = "NAME")]
+        from: Option<String>,
+        /// Print JSON.
+        #[arg(long)]
+        json: bool,
+        /// A path on a larkfs mount. It need not exist any more.
+        path: PathBuf,
+    },
+    /// List what differs between two snapshots.
+    Changes {
+        /// The earlier snapshot.
+        a: String,
+        /// The later one.
+        b: String,
+        #[command(flatten)]
+        via: Via,
+    },
+    /// Copy a new snapshot to a plain tree in DEST. Only what has changed since the last backup is read.
+    ///
+    /// DEST/latest leads to the newest complete generation. A backup that was interrupted goes on where it was.
+    /// Exits with 2 if the backup differs from its snapshot, and with 3 on an error.
+    Backup {
+        /// A directory outside larkfs, which is new or empty the first time.
+        dest: PathBuf,
+        /// How many generations to keep. They share their unchanged files.
+        #[arg(long, default_value_t = 7, value_parser = clap::value_parser!(u16).range(2..))]
+        keep: u16,
+        // It finds damage to the backup. It is off because it reads all data on both sides, where a backup reads
+        // only the changes. Turn it on now and then, such as once a month. See journal/backup.md.
+        /// Then compare every name, attribute and byte with the snapshot.
+        #[arg(long)]
+        verify: bool,
+        #[command(flatten)]
+        via: Via,
+    },
+    /// Keep no history below an empty directory, such as a frame cache.
+    ///
+    /// Snapshots and backups show it as empty. A move into or out of it is a copy, as between file systems.
+    /// To undo this, remove the directory.
+    Scratch {
+        /// Print JSON.
+        #[arg(long)]
+        json: bool,
+        dir: PathBuf,
     },
     /// Move a node's data and duties to the others, so that it can be switched off or retired.
     ///
@@ -157,6 +224,14 @@ impl Command {
             Command::Status { survey, via } => return status::print(&via, survey),
             Command::Fsck(via) => return check::run(&via),
             Command::AcceptLoss { gone, yes, via } => return loss::run(&via, &gone, yes),
+            Command::Restore { from, json, path } => return block_on(restore::restore(&path, from, json)),
+            Command::Backup { dest, keep, verify, via } => {
+                return block_on(backup::run(&via, &dest, keep.into(), verify));
+            }
+            Command::Snapshot(command) => block_on(command.run())?,
+            Command::Versions { json, path } => block_on(restore::list_versions(&path, json))?,
+            Command::Changes { a, b, via } => block_on(snapshots::list_changes(&via, [&a, &b]))?,
+            Command::Scratch { json, dir } => block_on(restore::mark_as_scratch(&dir, json))?,
             Command::Nodes(via) => members::list(&via)?,
             Command::Top { count, via } => top::run(&via, count)?,
             Command::Where { json, path } => files::locate(path, json)?,
@@ -175,13 +250,20 @@ impl Command {
 
 impl Via {
     fn ask<T: DeserializeOwned>(&self, request: Request) -> Result<T> {
-        control::ask(&self.mount.clone().map_or_else(control::only_mount, Ok)?, &request)
+        control::ask(&self.place()?, &request)
+    }
+
+    fn place(&self) -> Result<PathBuf> {
+        self.mount.clone().map_or_else(control::only_mount, Ok)
+    }
+
+    fn history(&self) -> Result<larkfs_history::History> {
+        crate::history_channel::connect(&self.place()?)
     }
 
     /// The same node, asked by its data directory, which outlasts its mount.
     fn by_data_directory(&self) -> Result<Via> {
-        let place = self.mount.clone().map_or_else(control::only_mount, Ok)?;
-        Ok(Via { json: self.json, mount: Some(control::find_data_directory(&place)?) })
+        Ok(Via { json: self.json, mount: Some(control::find_data_directory(&self.place()?)?) })
     }
 
     fn print<T: Serialize>(&self, report: &T, describe: impl FnOnce(&T) -> String) -> Result<()> {
@@ -205,6 +287,18 @@ fn progress_bar(length: u64, counts: &str) -> ProgressBar {
     let bar = ProgressBar::new(length).with_style(style.expect("the template is well formed"));
     bar.enable_steady_tick(Duration::from_millis(200));
     bar
+}
+
+/// For work whose length is not known. It counts a file each time that it is told of no bytes.
+fn spinner() -> impl Fn(u64) {
+    let style = ProgressStyle::with_template("{spinner} {elapsed}  {msg}  {bytes}")
+        .expect("the template is well formed");
+    let (spinner, files) = (ProgressBar::new_spinner().with_style(style), std::cell::Cell::new(0));
+    spinner.enable_steady_tick(Duration::from_millis(200));
+    move |bytes| match bytes {
+        0 => spinner.set_message(crate::units::counted(files.replace(files.get() + 1) + 1, "file")),
+        _ => spinner.inc(bytes),
+    }
 }
 
 /// Columns, each as wide as its widest cell.

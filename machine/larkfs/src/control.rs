@@ -32,18 +32,29 @@ const ANSWER_LIMIT: Duration = Duration::from_secs(120);
 pub enum Request {
     Status,
     Meters,
-    Survey { with_files: bool },
+    Survey {
+        with_files: bool,
+    },
     Locate(Ino),
-    Warm { ino: Ino, offset: u64, everywhere: bool },
+    Warm {
+        ino: Ino,
+        offset: u64,
+        everywhere: bool,
+    },
     Check(Place),
     RemoveDangling(Place),
     Unreadable(Option<Bookmarks>),
     AcceptLosses,
     Mendings,
-    Refound { gone: Vec<String>, is_confirmed: bool },
+    Refound {
+        gone: Vec<String>,
+        is_confirmed: bool,
+    },
     Petition(Petition),
     PrepareForSleep,
     Wake,
+    /// After the answer, the connection is a [history channel](crate::history_channel).
+    History,
 }
 
 pub struct Listener(UnixListener);
@@ -96,10 +107,19 @@ impl Replier {
     pub fn reply<T: Serialize>(self, answer: Result<T, String>) {
         let _asker_may_be_gone = write_line(&self.0, &answer);
     }
+
+    pub fn keep_open(self) -> UnixStream {
+        let _asker_may_be_gone = write_line(&self.0, &Ok::<(), String>(()));
+        self.0
+    }
 }
 
 /// Asks the node whose mount, or data directory, is `place`.
 pub fn ask<T: DeserializeOwned>(place: &Path, request: &Request) -> Result<T> {
+    Ok(ask_and_keep_open(place, request)?.0)
+}
+
+pub fn ask_and_keep_open<T: DeserializeOwned>(place: &Path, request: &Request) -> Result<(T, UnixStream)> {
     let (data, shown) = (find_data_directory(place)?, place.display());
     let stream = File::open(data).and_then(|data| UnixStream::connect(socket_path(&data))).map_err(
         |error| match error.kind() {
@@ -117,7 +137,7 @@ pub fn ask<T: DeserializeOwned>(place: &Path, request: &Request) -> Result<T> {
         io::ErrorKind::WouldBlock => anyhow!("the node of {shown} does not answer; is it paused?"),
         _ => anyhow!("the node of {shown} has stopped, or is of another version than this command ({error})"),
     })?;
-    answer.map_err(|why| anyhow!(why))
+    Ok((answer.map_err(|why| anyhow!(why))?, stream))
 }
 
 fn write_line(mut stream: &UnixStream, value: &impl Serialize) -> io::Result<()> {

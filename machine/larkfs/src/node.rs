@@ -15,6 +15,7 @@ mod site;
 
 use std::cell::OnceCell;
 use std::os::unix::process::CommandExt;
+use std::path::Path;
 use std::pin::pin;
 use std::process::Command;
 use std::rc::Rc;
@@ -33,6 +34,8 @@ pub use self::home::NotAtHome;
 use self::inbox::{Inbox, News, Post};
 use self::readiness::Readiness;
 use self::site::Site;
+use crate::control::Request;
+use crate::history_channel::Server;
 use crate::options::NodeOptions;
 use crate::{address, http, key_file};
 
@@ -81,6 +84,7 @@ pub fn run(options: NodeOptions) -> Result<()> {
     http.map(|listener| http::serve(listener, baton.clone())).transpose()?;
 
     let (mut mount, mut is_serving) = (None, false);
+    let history_server = Server::new(&baton, |parts| Some(parts.node.get()?.history().clone()));
     let mut trimmer = memory::Trimmer::default();
     let outcome = loop {
         trimmer.trim_if_quiet();
@@ -95,6 +99,9 @@ pub fn run(options: NodeOptions) -> Result<()> {
         }
         match inbox.next(CHORE_INTERVAL) {
             News::Nothing => {}
+            News::Command(Request::History, replier) if is_serving => {
+                history_server.serve(replier.keep_open())
+            }
             News::Command(request, replier) => {
                 baton.enter(|parts, host| answers::answer(parts, host, request, replier))
             }
@@ -121,6 +128,7 @@ pub fn run(options: NodeOptions) -> Result<()> {
                     }
                 }
                 is_serving = true;
+                history_server.admit_guests(Path::new(&source));
                 tracing::info!(%address, mount = %options.mount.display(), "serving");
                 readiness.report_mounted();
             }

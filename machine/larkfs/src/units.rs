@@ -40,6 +40,12 @@ pub fn size(bytes: u64) -> String {
     }
 }
 
+/// In its two largest units, as in `2days 3h`.
+pub fn span(seconds: u64) -> String {
+    let exact = humantime::format_duration(Duration::from_secs(seconds)).to_string();
+    Vec::from_iter(exact.split(' ').take(2)).join(" ")
+}
+
 pub fn rate(bytes_per_second: f64) -> String {
     format!("{:.1} MB/s", bytes_per_second / 1e6)
 }

@@ -48,6 +48,7 @@ impl From<Error> for Failure {
                 Refusal::NoXattr => Errno::NODATA,
                 Refusal::XattrsFull | Refusal::NoSpace => Errno::NOSPC,
                 Refusal::Locked => Errno::AGAIN,
+                Refusal::CrossesScratch => Errno::XDEV,
                 Refusal::Deadlock => Errno::DEADLK,
                 Refusal::LocksFull => Errno::NOLCK,
                 // The rest are between the client and its managers.

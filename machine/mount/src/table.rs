@@ -21,6 +21,8 @@ pub struct Entry {
     /// For larkfs, the node's data directory.
     pub source: PathBuf,
     pub dir: PathBuf,
+    /// The directory of the file system that is mounted there. Only a bind mount has another than `/`.
+    pub root: PathBuf,
     pub(crate) device: u64,
     file_system: Vec<u8>,
 }
@@ -42,10 +44,16 @@ pub fn read() -> io::Result<Vec<Entry>> {
     let parse = |line: &[u8]| {
         let mut fields = line.split(|&byte| byte == b' ');
         let (major, minor) = str::from_utf8(fields.nth(2)?).ok()?.split_once(':')?;
-        let (device, dir) =
-            (rustix::fs::makedev(major.parse().ok()?, minor.parse().ok()?), unescape(fields.nth(1)?));
+        let device = rustix::fs::makedev(major.parse().ok()?, minor.parse().ok()?);
+        let (root, dir) = (unescape(fields.next()?), unescape(fields.next()?));
         fields.find(|&field| field == b"-")?;
-        Some(Entry { device, dir, file_system: fields.next()?.into(), source: unescape(fields.next()?) })
+        Some(Entry {
+            device,
+            root,
+            dir,
+            file_system: fields.next()?.into(),
+            source: unescape(fields.next()?),
+        })
     };
     Ok(table.rsplit(|&byte| byte == b'\n').filter_map(parse).collect())
 }

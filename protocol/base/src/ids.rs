@@ -48,6 +48,15 @@ id!(
     /// An inode number. Its top bits name its shard, for life.
     Ino(u64), "{:#x}"
 );
+id!(
+    /// A snapshot, and the time from it to the next. A snapshot holds the changes of all lower epochs.
+    Epoch(u64), "e{}"
+);
+
+impl Epoch {
+    /// Above every snapshot. Read as one, it shows the present.
+    pub const END: Epoch = Epoch(u64::MAX);
+}
 
 impl Ino {
     pub const ROOT: Ino = Ino(1);

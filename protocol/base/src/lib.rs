@@ -9,7 +9,7 @@ mod segment;
 mod time;
 
 pub use bytes::Bytes;
-pub use ids::{ClusterId, GroupId, Incarnation, Ino, LeaseId, NodeId, ReplicaId, ShardId};
+pub use ids::{ClusterId, Epoch, GroupId, Incarnation, Ino, LeaseId, NodeId, ReplicaId, ShardId};
 pub use level::{Build, DiskFormat, Level};
 pub use rope::Rope;
 pub use segment::{Layout, PARITY_FRAGMENTS, SEGMENT_BYTES_MAX, Segment, SegmentId, Span};

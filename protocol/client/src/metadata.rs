@@ -5,7 +5,7 @@ mod predict;
 use std::cell::RefCell;
 use std::rc::Rc;
 
-use larkfs_base::{Bytes, Ino, Timestamp};
+use larkfs_base::{Bytes, Ino};
 use larkfs_meta::{
     Answer, Attr, CAPABILITY_XATTR, Data, Entry, Fact, Found, InodeView, Kind, Name, Purpose, Query, Refusal,
     Token,
@@ -210,27 +210,7 @@ impl Metadata {
 
 /// What a mount shows until the cluster has nodes enough for its first shards.
 fn unborn_root() -> InodeView {
-    let never = Timestamp::default();
-    let attr = Attr {
-        ino: Ino::ROOT,
-        kind: Kind::Directory,
-        mode: 0o1777,
-        uid: 0,
-        gid: 0,
-        nlink: 2,
-        rdev: 0,
-        size: 0,
-        stored_bytes: 0,
-        atime: never,
-        mtime: never,
-        ctime: never,
-        parent: Ino::ROOT,
-        version: 0,
-        rights_version: 0,
-        names_version: 0,
-        emptyings: 0,
-        stamps: Default::default(),
-    };
+    let attr = Attr { mode: 0o1777, nlink: 2, parent: Ino::ROOT, ..Attr::blank(Ino::ROOT, Kind::Directory) };
     let (xattrs, extents) = Default::default();
     InodeView { attr, xattrs, extents, mapped: 0..u64::MAX, must_ask_to_open: false }
 }

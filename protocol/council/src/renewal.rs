@@ -196,6 +196,7 @@ impl Local {
         if let Some(space) = answer.cluster_space {
             self.view.set_cluster_space(space);
             self.view.set_cluster_garbage(answer.cluster_garbage);
+            self.view.set_cluster_history(answer.cluster_history);
         }
 
         // While too few seats can grant, leases lapse as if they were silent, and must be forgiven alike.

@@ -10,7 +10,7 @@ use std::time::Duration;
 use larkfs_base::{Instant, LeaseId, NodeId, ReplicaId};
 use larkfs_host::Signal;
 use larkfs_host::rpc::Peer;
-use larkfs_map::{Ailment, ClusterMap, Garbage, Space, Standing, stranded_bytes};
+use larkfs_map::{Ailment, ClusterMap, Garbage, HistorySpace, Space, Standing, stranded_bytes};
 
 use crate::calls::{Filed, Renew, Renewed, Testify, Testimony};
 use crate::contacts::AddressBook;
@@ -38,6 +38,7 @@ pub struct Seat {
     space: Cell<(Instant, Space)>,
     /// Summed when `space` is.
     garbage: Cell<Garbage>,
+    history: Cell<HistorySpace>,
 }
 
 impl Seat {
@@ -88,6 +89,7 @@ impl Seat {
             let sum = of_those_up.clone().map(counted).sum();
             let space_of = |node| Some(reports.get(&node)?.report.space).filter(|it| it.configured_bytes > 0);
             self.space.set((now, Space { stranded_bytes: stranded_bytes(map, space_of), ..sum }));
+            self.history.set(of_those_up.clone().map(|(_, filed)| filed.report.history).sum());
             let mut garbage: Garbage = of_those_up.map(|(_, filed)| filed.report.garbage).sum();
             // Until they have, writers must not take the cluster for full.
             if (garbage.shards as usize) < map.shards.len() {
@@ -164,6 +166,7 @@ impl Local {
             is_sickness_widespread: seat.is_sickness_widespread.get(),
             cluster_space: seat.cluster_space(&map, now),
             cluster_garbage: seat.garbage.get(),
+            cluster_history: seat.history.get(),
             map_version: map.version,
             deltas,
             seats: stays_behind.then(|| AddressBook::of_seats(&map)),

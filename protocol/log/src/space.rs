@@ -136,7 +136,7 @@ impl Log {
     }
 
     fn free_disk_bytes(&self) -> u64 {
-        let (disks, garbage_bytes) = (self.0.view.cluster_space(), self.0.view.cluster_garbage().bytes);
+        let (disks, garbage_bytes) = (self.0.view.cluster_space(), self.0.view.cluster_reclaimable_bytes());
         // Managers count the garbage on all disks, but only the disks that are up count as used.
         let share_up = (disks.configured_bytes as f64 / self.configured_bytes()).min(1.0);
         let live_bytes = disks.used_bytes.saturating_sub((garbage_bytes as f64 * share_up) as u64);
@@ -204,7 +204,7 @@ impl Log {
     fn may_get_room(&self, bytes: usize) -> bool {
         let (view, map) = (&self.0.view, self.0.view.map());
         let mut slots = map.groups.iter().flat_map(|group| &group.slots);
-        let (disks, garbage_bytes) = (view.cluster_space(), view.cluster_garbage().bytes);
+        let (disks, garbage_bytes) = (view.cluster_space(), view.cluster_reclaimable_bytes());
         let is_sweep_due = view.last_return().is_some_and(|at| view.host().now() - at < PATIENCE_WITH_SWEEP);
         // What has been borrowed from the reserve is paid back first.
         let needed_bytes = disks.stored_bytes().saturating_add(disk_bytes_for(bytes, full_width(&map)));

@@ -29,6 +29,8 @@ const RECORDS_PER_COMMIT_MAX: usize = 512;
 #[derive(Default)]
 pub(crate) struct Orphans {
     pub added: Signal,
+    /// Reaping these would make their exhumation start again.
+    pub exhuming: RefCell<BTreeSet<Ino>>,
     /// Orphans of this round that nobody has claimed so far.
     unclaimed: RefCell<BTreeSet<Ino>>,
     /// For each orphan that was kept in its last round, one node that claimed it.
@@ -63,6 +65,7 @@ impl Manager {
             enrolments.retain(|enrolment| enrolment.presence != Presence::Left);
             self.ask_last_claimants(&enrolments, &round).await;
             self.ask_possible_openers(&enrolments).await;
+            self.orphans.exhuming.borrow().iter().for_each(|&ino| self.orphans.note_open(ino));
             self.reap_unclaimed().await?;
         }
     }

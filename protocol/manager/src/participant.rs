@@ -7,7 +7,7 @@
 use std::rc::Rc;
 use std::time::Duration;
 
-use larkfs_base::{Ino, LeaseId, ShardId, Timestamp};
+use larkfs_base::{Epoch, Ino, LeaseId, ShardId, Timestamp};
 use larkfs_host::rpc::{Method, Request, Service};
 use larkfs_meta::{Attr, Caller, Entry, Name, Redirect, Refusal};
 use larkfs_shard::{Intent, Obstacle, Right, State, Step, Ticket, TransactionId};
@@ -55,7 +55,7 @@ pub(crate) struct Prepare {
 
 impl Request for Prepare {
     const METHOD: Method = Method(Service::Manager, 3);
-    type Reply = Result<Result<(Ticket, Option<Attr>), Obstacle>, Redirect>;
+    type Reply = Result<Result<(Ticket, Epoch, Option<Attr>), Obstacle>, Redirect>;
 }
 
 #[derive(Serialize, Deserialize)]
@@ -108,12 +108,12 @@ impl Manager {
             |(intent, _)| self.watch_intent(intent.clone()),
         );
         match prepared.await {
-            Ok((_, subject)) => {
+            Ok((intent, subject)) => {
                 if let Some((attr, creator)) = subject.zip(prepare.creator) {
                     self.list_as_open(creator.node, &attr);
                     self.keep_saved_list_true(creator.node, &[attr.ino]).await?;
                 }
-                Ok(Ok((ticket, subject)))
+                Ok(Ok((ticket, intent.effects.epoch, subject)))
             }
             Err(Failure::Obstacle(Obstacle::Retry)) => Ok(Err(Obstacle::Retry)),
             Err(Failure::Obstacle(refused)) => self.barrier().await.map(|()| Err(refused)),

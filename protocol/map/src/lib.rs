@@ -2,6 +2,7 @@
 //!
 //! The council writes these; every other part only reads them, and asks for changes by [`Petition`].
 
+mod catalog;
 mod cluster;
 mod condition;
 mod lineage;
@@ -11,6 +12,10 @@ mod space;
 mod stranded;
 mod view;
 
+pub use catalog::{
+    Catalog, CatalogHead, Fulfilment, HistorySpace, Order, Retention, Snapshot, Tier, name_after_time,
+    time_as_text,
+};
 pub use cluster::{ClusterMap, Council, Edit, Group, LeaseState, Member, Readability, Shard, Slot, Standing};
 pub use condition::{Ailment, Condition};
 pub use lineage::{Kinship, Lineage, Mark, Parting, Reign};

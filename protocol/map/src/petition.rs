@@ -91,10 +91,15 @@ impl View {
         }
     }
 
-    async fn ask_seats(&self, petition: &Petition) -> Ruling {
+    /// Those that are likeliest to answer come first.
+    pub(crate) fn seats_to_ask(&self) -> Vec<NodeId> {
         let mut seats: Vec<NodeId> = self.map().council.seats.iter().map(|seat| seat.node).collect();
         seats.sort_by_key(|&node| self.rpc().is_silent(node) || self.map().ailment_of(node).is_some());
-        for node in seats {
+        seats
+    }
+
+    async fn ask_seats(&self, petition: &Petition) -> Ruling {
+        for node in self.seats_to_ask() {
             match self.rpc().call(node, petition, RULING_TIME_MAX).await {
                 Ok(Ruling::NotLeader) | Err(_) => {}
                 Ok(ruling) => return ruling,

@@ -3,7 +3,7 @@
 use larkfs_base::{NodeId, ShardId};
 use serde::{Deserialize, Serialize};
 
-use crate::{Readability, Standing};
+use crate::{HistorySpace, Readability, Standing};
 
 /// What a node tells the council of itself.
 #[derive(Debug, Clone, Copy, Default, PartialEq, Eq, Serialize, Deserialize)]
@@ -16,6 +16,8 @@ pub struct Report {
     pub garbage: Garbage,
     /// Likewise.
     pub verification: Verification,
+    /// Likewise.
+    pub history: HistorySpace,
     /// Fragments that this node knows or fears to be missing or damaged: see [`Missing`](crate::Missing).
     pub fragments_missing: u64,
     /// Set while some of them wait for room that it has not been able to make.

@@ -2,7 +2,8 @@
 
 use std::collections::BTreeMap;
 
-use larkfs_base::{Bytes, Ino, Timestamp};
+use larkfs_base::codec::Since;
+use larkfs_base::{Bytes, Epoch, Ino, Timestamp};
 use serde::{Deserialize, Serialize};
 
 use crate::Extent;
@@ -47,6 +48,21 @@ pub struct Attr {
     /// How often a file has been truncated to nothing. It wraps around.
     pub emptyings: u32,
     pub stamps: Stamps,
+    /// When a file's bytes or size last changed. Two snapshots in which this is the same have the same contents.
+    #[serde(with = "Since::<6>")]
+    pub written_in: Epoch,
+    #[serde(with = "Since::<6>")]
+    pub scratch: Scratch,
+}
+
+/// Nothing below a scratch directory has any history.
+#[derive(Debug, Clone, Copy, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub enum Scratch {
+    #[default]
+    Outside,
+    /// The directory that was marked. Snapshots show it as empty.
+    Top,
+    Inside,
 }
 
 impl Attr {
@@ -72,7 +88,14 @@ impl Attr {
             names_version: 0,
             emptyings: 0,
             stamps: Default::default(),
+            written_in: Epoch::default(),
+            scratch: Scratch::Outside,
         }
+    }
+
+    /// What all that is in this directory has.
+    pub fn scratch_below(&self) -> Scratch {
+        if self.scratch == Scratch::Outside { Scratch::Outside } else { Scratch::Inside }
     }
 }
 

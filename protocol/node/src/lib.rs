@@ -16,6 +16,7 @@ pub use larkfs_council::{
     Entry, JoinError, Lodging, RefoundError, Refounding, Settings, Verdict, check_format, refound,
     remembered_peers,
 };
+use larkfs_history::History;
 use larkfs_host::rpc::Rpc;
 use larkfs_log::Log;
 use larkfs_manager::Managers;
@@ -23,7 +24,7 @@ use larkfs_map::View;
 use larkfs_operator::{AnyClient, Operator};
 use larkfs_repair::Repair;
 use larkfs_store::Store;
-pub use status::{DataState, Status};
+pub use status::{DataState, HistoryStatus, Status};
 
 /// A stop does not wait for ever for a cluster that is out of reach.
 const STANDSTILL_TIME_MAX: Duration = Duration::from_secs(20);
@@ -72,6 +73,7 @@ struct Parts {
     cache: Cache,
     client: AnyClient,
     operator: Operator,
+    history: History,
 }
 
 impl Node {
@@ -113,9 +115,10 @@ impl Node {
         let log = Log::start(&view);
         Cleaner::start(&view, &store, &repair, &log, &managers, config.scrub_period);
         let cache = Cache::start(&view, &store, config.cache_bytes);
+        let history = History::start(&view, &managers, &cache);
         let client = start_client(&view, &log, &cache);
         let operator = Operator::start(&view, &client, &cache, &log, &managers, &store);
-        Ok(Node(Rc::new(Parts { membership, view, log, cache, client, operator })))
+        Ok(Node(Rc::new(Parts { membership, view, log, cache, client, operator, history })))
     }
 
     /// The client of a node that [`Node::start`] has started.
@@ -136,6 +139,10 @@ impl Node {
 
     pub fn cache(&self) -> &Cache {
         &self.0.cache
+    }
+
+    pub fn history(&self) -> &History {
+        &self.0.history
     }
 
     pub fn operator(&self) -> &Operator {

@@ -1,6 +1,6 @@
 //! What a node can say of itself and its cluster.
 
-use larkfs_base::NodeId;
+use larkfs_base::{NodeId, Timestamp};
 use larkfs_council::placement::missed;
 use larkfs_council::{Health, Verdict};
 use larkfs_map::{Member, Readability, Standing, View};
@@ -31,6 +31,36 @@ pub struct Status {
     pub used_bytes: u64,
     /// The part of what is used that the cleaner can win back.
     pub garbage_bytes: u64,
+    pub history: HistoryStatus,
+}
+
+#[derive(Debug, Clone, PartialEq, Serialize, Deserialize)]
+pub struct HistoryStatus {
+    pub snapshots: usize,
+    pub oldest_age_seconds: Option<u64>,
+    /// The part of what is used that only snapshots hold, and no pinned one. `df` counts it as free.
+    pub scheduled_bytes: u64,
+    pub pinned_bytes: u64,
+    /// Set while the history is shorter than its schedule: how long ago crowded disks last cost it a snapshot.
+    pub shortened_seconds_ago: Option<u64>,
+    /// Of the snapshot that the last complete backup has.
+    pub backup_age_seconds: Option<u64>,
+}
+
+impl HistoryStatus {
+    fn new(view: &View) -> HistoryStatus {
+        let (catalog, space) = (&view.map().catalog, view.cluster_history());
+        let age =
+            |time: Timestamp| view.host().wall_clock().seconds.saturating_sub(time.seconds).max(0) as u64;
+        HistoryStatus {
+            snapshots: catalog.snapshots.len(),
+            oldest_age_seconds: catalog.snapshots.values().next().map(|oldest| age(oldest.taken)),
+            scheduled_bytes: space.scheduled_bytes,
+            pinned_bytes: space.pinned_bytes,
+            shortened_seconds_ago: catalog.shortened_to(),
+            backup_age_seconds: catalog.head.backed_up.map(age),
+        }
+    }
 }
 
 /// How the worst placed of all files stands.
@@ -80,6 +110,7 @@ impl Status {
             capacity_bytes: space.capacity_bytes,
             used_bytes: space.used_bytes,
             garbage_bytes: view.cluster_garbage().bytes,
+            history: HistoryStatus::new(view),
         }
     }
 }

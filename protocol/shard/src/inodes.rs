@@ -1,16 +1,17 @@
 //! Inodes: their birth, attributes, extended attributes and end.
 
-use larkfs_base::{Bytes, Ino, KIB, ShardId, Timestamp};
+use larkfs_base::codec::Since;
+use larkfs_base::{Bytes, Epoch, Ino, KIB, ShardId, Timestamp};
 use larkfs_meta::{
     ACCESS_ACL, Acl, Attr, CAPABILITY_XATTR, Caller, DEFAULT_ACL, Data, Extent, FILE_BYTES_MAX,
-    INLINE_BYTES_MAX, InodeView, Kind, ListedWriter, Name, NewInode, Refusal, Revocation, SetAttr, Stamps,
-    Token, WriteMode, XattrMode, Xattrs,
+    INLINE_BYTES_MAX, InodeView, Kind, ListedWriter, Name, NewInode, Refusal, Revocation, Scratch, SetAttr,
+    Stamps, Token, WriteMode, XattrMode, Xattrs,
 };
 use larkfs_replica::{Batch, Read};
 use serde::{Deserialize, Serialize};
 
 use crate::pending::Replacement;
-use crate::{Draft, Link, State, keys};
+use crate::{Draft, Link, State, Version, keys};
 
 /// A change time that is further ahead than this is taken to come from a wrong clock, and is not kept up.
 const OVERTAKEN_SECONDS_MAX: u64 = 600;
@@ -46,6 +47,7 @@ pub fn founding_batch(shard: ShardId) -> Batch {
             xattrs: Xattrs::new(),
             writer: None,
             name: None,
+            scratch: Scratch::Outside,
         });
     }
     draft.finish().0
@@ -74,9 +76,30 @@ pub struct Newborn {
     xattrs: Xattrs,
     /// The node that opens it as it is made.
     writer: Option<ListedWriter>,
+    #[serde(with = "Since::<6>")]
+    scratch: Scratch,
+}
+
+/// An inode that has no name left.
+#[derive(Debug, Clone, Copy, Serialize, Deserialize)]
+pub(crate) struct Orphan {
+    pub ino: Ino,
+    /// No later snapshot has it, however long it stays open.
+    #[serde(with = "Since::<6>")]
+    pub since: Epoch,
+    /// While it is being [exhumed](Draft::exhume): from which snapshot, and up to where its extents are back.
+    #[serde(with = "Since::<6>")]
+    pub exhumed_to: Option<(Epoch, u64)>,
 }
 
 impl Newborn {
+    /// An empty directory in `parent` with the owner, mode and extended attributes of `old`.
+    pub fn like(old: Version, parent: Ino) -> Newborn {
+        let Attr { kind, mode, uid, gid, rdev, scratch, .. } = old.attr;
+        let inode = NewInode { kind, mode, umask: 0, uid, gid, rdev, contents: Bytes::new() };
+        Newborn { ino: Ino::default(), parent, name: None, inode, xattrs: old.xattrs, writer: None, scratch }
+    }
+
     pub fn opened_by(self, writer: Option<ListedWriter>) -> Newborn {
         Newborn { writer, ..self }
     }
@@ -152,7 +175,15 @@ impl State<'_> {
                 }
             }
         }
-        Ok(Newborn { ino: Ino::default(), parent: dir, inode, xattrs, writer: None, name: None })
+        Ok(Newborn {
+            ino: Ino::default(),
+            parent: dir,
+            inode,
+            xattrs,
+            writer: None,
+            name: None,
+            scratch: parent.scratch_below(),
+        })
     }
 
     pub fn next_ino(self) -> Ino {
@@ -161,7 +192,7 @@ impl State<'_> {
 
     /// Inodes with no name left, from `from` on.
     pub fn orphans(self, from: Ino, limit: usize) -> Vec<Ino> {
-        self.scan(keys::orphan(from), limit)
+        self.scan_keyed(keys::orphan(from), limit).map(|(_, orphan)| orphan.ino).collect()
     }
 }
 
@@ -183,7 +214,7 @@ impl Draft<'_> {
 
     pub(crate) fn add_inode(
         &mut self,
-        Newborn { ino, parent, name, inode, xattrs, writer }: &Newborn,
+        Newborn { ino, parent, name, inode, xattrs, writer, scratch }: &Newborn,
     ) -> Attr {
         let is_directory = inode.kind == Kind::Directory;
         let size = inode.contents.len() as u64;
@@ -206,9 +237,11 @@ impl Draft<'_> {
             names_version: 0,
             emptyings: 0,
             stamps: Stamps { attributes: self.stamp, contents: self.stamp, names: self.stamp },
+            written_in: self.effects.epoch,
+            scratch: *scratch,
         };
         if size > 0 {
-            self.add_extent(*ino, &Extent { offset: 0, data: Data::Inline(inode.contents.clone()) });
+            self.add_new_extent(&attr, Extent { offset: 0, data: Data::Inline(inode.contents.clone()) });
         }
         if !xattrs.is_empty() {
             self.put(keys::xattrs(*ino), xattrs);
@@ -352,11 +385,28 @@ impl Draft<'_> {
         Ok(attr)
     }
 
+    /// It cannot be undone, so whatever has no history stays below such a directory.
+    pub fn mark_as_scratch(&mut self, dir: Ino) -> Result<(), Refusal> {
+        self.effects.needed.insert(Token::Listing(dir));
+        match self.load_attr(dir).and_then(|_| self.state().directory(dir))? {
+            Attr { scratch: Scratch::Top | Scratch::Inside, .. } => {}
+            Attr { size: 1.., .. } => return Err(Refusal::NotEmpty),
+            attr => self.store_attr(&mut Attr { scratch: Scratch::Top, ..attr }),
+        }
+        Ok(())
+    }
+
     /// Deletes an orphan that nobody has open, and at most `extents_max` of its extents, which it
     /// counts. If that many go, it stays on the orphan list for the rest.
     pub fn reap(&mut self, ino: Ino, extents_max: usize) -> usize {
-        if self.state().get(keys::orphan(ino)).is_none() {
-            return 0;
+        let Some(orphan) = self.state().get(keys::orphan(ino)) else { return 0 };
+        if orphan.exhumed_to.is_some() {
+            self.put(keys::orphan(ino), &Orphan { exhumed_to: None, ..orphan });
+        }
+        // Snapshots may need the pending writes.
+        if self.catalog.newest_kept(self.effects.epoch).is_some() && self.state().has_pending(ino) {
+            self.merge_some(ino);
+            return extents_max;
         }
         if self.load_attr(ino).is_ok() {
             self.effects.falsified.insert(Token::Inode(ino));
@@ -368,7 +418,7 @@ impl Draft<'_> {
             self.delete(keys::last_name(ino));
         }
         let extents = self.state().scan(keys::extent(ino, 0), extents_max);
-        extents.iter().for_each(|extent| self.remove_extent(ino, extent));
+        extents.iter().for_each(|extent| _ = self.cut_extent(ino, extent, 0..u64::MAX));
         if extents.len() < extents_max {
             self.delete(keys::orphan(ino));
         }

@@ -66,7 +66,7 @@ impl Draft<'_> {
                 self.number(newborn);
             }
         }
-        let mut rehearsal = Draft::new(self, self.shard, self.now);
+        let mut rehearsal = Draft::new(self, self.shard, self.now).in_epoch(self.effects.epoch, self.catalog);
         rehearsal.stamp = self.stamp;
         let subject = rehearsal.take_steps(&steps);
         self.effects = rehearsal.effects;
@@ -88,7 +88,7 @@ impl Draft<'_> {
         let Some(intent) = self.state().get(keys::intent(ticket)) else { return };
         self.delete(keys::intent(ticket));
         if commit {
-            (self.now, self.stamp) = (intent.now, intent.stamp);
+            (self.now, self.stamp, self.effects.epoch) = (intent.now, intent.stamp, intent.effects.epoch);
             let is_sound = self.take_steps(&intent.steps).is_ok() || self.state().is_partial();
             assert!(is_sound, "nothing that an intent depends on changes while it stands");
             // A new inode counts from its preparing, since when its creator may have had it open.

@@ -4,12 +4,15 @@
 
 use std::marker::PhantomData;
 
-use larkfs_base::{Ino, NodeId, Segment, SegmentId, Span};
-use larkfs_meta::{Attr, ChangeId, Entry, Extent, Name, Serial, Writers, Xattrs};
+use larkfs_base::{Epoch, Ino, NodeId, Segment, SegmentId, Span};
+use larkfs_meta::{Attr, ChangeId, Entry, Name, Serial, Writers, Xattrs};
 
 use crate::contents::Contents;
+use crate::inodes::Orphan;
+use crate::lifetimes::Dated;
 use crate::locks::HeldLock;
 use crate::pending::Replacement;
+use crate::undo::{Held, Known};
 use crate::{Decision, Enrolment, Intent, Link, Loss, LossSummary, Piece, Receipt, Ticket, Usage};
 
 pub(crate) struct Key<V> {
@@ -92,8 +95,12 @@ pub(crate) fn entries(dir: Ino) -> Key<Entry> {
     all_entries(dir).family()
 }
 
+pub(crate) fn all_entries_from(link: &Link) -> Key<Entry> {
+    all_entries(link.dir).bytes(link.name.as_bytes())
+}
+
 pub(crate) fn all_entries_after(link: &Link) -> Key<Entry> {
-    all_entries(link.dir).bytes(link.name.as_bytes()).successor()
+    all_entries_from(link).successor()
 }
 
 pub(crate) fn last_name(ino: Ino) -> Key<Link> {
@@ -115,7 +122,7 @@ pub(crate) fn entry(dir: Ino, name: &Name) -> Key<Entry> {
 }
 
 /// Keyed by its end, so that a forward scan from an offset starts with the extent that covers it.
-pub(crate) fn extent(ino: Ino, end: u64) -> Key<Extent> {
+pub(crate) fn extent(ino: Ino, end: u64) -> Key<Dated> {
     Key::new(b'e').number(ino.0).family().number(end)
 }
 
@@ -141,7 +148,7 @@ pub(crate) fn contents(ino: Ino) -> Key<Contents> {
     Key::new(b'V').number(ino.0)
 }
 
-pub(crate) fn orphan(ino: Ino) -> Key<Ino> {
+pub(crate) fn orphan(ino: Ino) -> Key<Orphan> {
     Key::new(b'o').number(ino.0)
 }
 
@@ -200,4 +207,106 @@ pub(crate) fn intent(ticket: Ticket) -> Key<Intent> {
 
 pub(crate) fn decision(transaction: Serial) -> Key<Decision> {
     Key::new(b'y').serial(transaction)
+}
+
+/// The latest epoch of any change. Only intents and pending writes from before it are still carried out in earlier ones.
+pub(crate) fn epoch() -> Key<Epoch> {
+    Key::new(b'@').bytes(b"e")
+}
+
+pub(crate) fn held() -> Key<Held> {
+    Key::new(b'@').bytes(b"h")
+}
+
+/// How many files have been brought back from snapshots.
+pub(crate) fn revivals() -> Key<u32> {
+    Key::new(b'@').bytes(b"r")
+}
+
+pub(crate) fn known() -> Key<Known> {
+    Key::new(b'@').bytes(b"k")
+}
+
+/// The latest snapshot and the length of the catalog that [`known`] was last compared with.
+pub(crate) fn catalog_mark() -> Key<(Epoch, usize)> {
+    Key::new(b'@').bytes(b"m")
+}
+
+/// A record that snapshots can see.
+#[derive(Clone, Copy, PartialEq)]
+pub(crate) enum Subject<'a> {
+    NextIno,
+    Inode(Ino),
+    /// Its extended attributes or its last name. They change only together with it.
+    Detail(Ino),
+    Entry(Ino, &'a [u8]),
+    /// With its end.
+    Extent(Ino, u64),
+}
+
+impl Subject<'_> {
+    pub fn of(key: &[u8]) -> Option<Subject<'_>> {
+        let (tag, rest) = key.split_first()?;
+        let Some((ino, rest)) = rest.split_first_chunk() else {
+            return (*tag == b'#').then_some(Subject::NextIno);
+        };
+        let ino = Ino(u64::from_be_bytes(*ino));
+        match tag {
+            b'i' => Some(Subject::Inode(ino)),
+            b'x' | b'N' => Some(Subject::Detail(ino)),
+            b'n' => Some(Subject::Entry(ino, rest)),
+            b'e' => Some(Subject::Extent(ino, u64::from_be_bytes(rest.try_into().ok()?))),
+            _ => None,
+        }
+    }
+
+    pub fn ino(self) -> Option<Ino> {
+        match self {
+            Subject::NextIno => None,
+            Subject::Inode(ino) | Subject::Detail(ino) | Subject::Entry(ino, _) | Subject::Extent(ino, _) => {
+                Some(ino)
+            }
+        }
+    }
+}
+
+/// An old value of a record, and the last snapshot that may see it. It has a row that holds the value, and an empty row in
+/// an index by that snapshot.
+#[derive(Clone, Copy)]
+pub(crate) struct Old<'a> {
+    pub key: &'a [u8],
+    pub last: Epoch,
+}
+
+impl<'a> Old<'a> {
+    const ROW_TAG: &'static [u8] = b"H";
+    const INDEX_TAG: &'static [u8] = b"D";
+
+    /// No name has a zero byte, so these sort by their keys first.
+    pub fn row(self) -> Vec<u8> {
+        [Self::ROW_TAG, self.key, &[0], &self.last.0.to_be_bytes()].concat()
+    }
+
+    /// Below the rows of `key` and of all higher keys, and above the rest. `key` must not be a [`Key::successor`].
+    pub fn rows_from(key: &[u8]) -> Vec<u8> {
+        [Self::ROW_TAG, key].concat()
+    }
+
+    pub fn index_row(self) -> Vec<u8> {
+        [Self::INDEX_TAG, &self.last.0.to_be_bytes(), self.key].concat()
+    }
+
+    pub fn index_from(last: Epoch) -> Vec<u8> {
+        Old { key: &[], last }.index_row()
+    }
+
+    pub fn of_row(row: &'a [u8]) -> Old<'a> {
+        let (key, last) = row.split_last_chunk().expect("it was made by `row`");
+        Old { key: &key[1..key.len() - 1], last: Epoch(u64::from_be_bytes(*last)) }
+    }
+
+    pub fn of_index_row(row: &'a [u8]) -> Old<'a> {
+        let (last, key) = row[1..].split_first_chunk().expect("it was made by `index_row`");
+        Old { key, last: Epoch(u64::from_be_bytes(*last)) }
+    }
 }

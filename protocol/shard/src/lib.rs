@@ -17,6 +17,8 @@
 //! | `losses` | which of the live segments cannot be read |
 //! | `roll` | whom the shard may answer, and what it has answered |
 //! | `intents` | its part in a change that spans shards |
+//! | `undo`, `lifetimes`, `past`, `trim` | keeping old records and extents for snapshots, reading them, and letting them go |
+//! | `revival` | bringing a deleted file back from a snapshot, without moving its bytes |
 
 mod contents;
 mod draft;
@@ -24,18 +26,23 @@ mod extents;
 mod inodes;
 mod intents;
 mod keys;
+mod lifetimes;
 mod links;
 mod locks;
 mod losses;
 mod marks;
 mod names;
 mod open_lists;
+mod past;
 mod pending;
+mod revival;
 mod rights;
 mod roll;
 mod segments;
 #[cfg(test)]
 mod tests;
+mod trim;
+mod undo;
 mod writers;
 
 pub use draft::{Draft, Effects, Obstacle, State};
@@ -44,6 +51,9 @@ pub use intents::{Decision, Intent, Ticket, TransactionId};
 pub use links::Link;
 pub use losses::{Loss, LossKind, LossSummary};
 pub use names::Step;
+pub use past::{Changed, Page, Past, Version};
+pub use revival::Exhumed;
 pub use rights::{Right, is_sticky_for};
 pub use roll::{Enrolment, Presence, Receipt};
 pub use segments::{Fate, Move, PIECES_PER_RELOCATION_MAX, Piece, Usage, earlier_places};
+pub use undo::Held;

@@ -13,7 +13,7 @@ use serde::{Deserialize, Serialize};
 use crate::{Draft, Obstacle, State, keys};
 
 /// One name in one directory.
-#[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Debug, Clone, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
 pub struct Link {
     pub dir: Ino,
     pub name: Name,

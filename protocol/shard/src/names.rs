@@ -8,6 +8,7 @@ use larkfs_base::Ino;
 use larkfs_meta::{Attr, Entry, Kind, Name, Refusal, Token, WriterId};
 use serde::{Deserialize, Serialize};
 
+use crate::inodes::Orphan;
 use crate::{Draft, Link, Newborn, Obstacle, State, keys};
 
 const LINKS_MAX: u32 = 65_000;
@@ -38,6 +39,12 @@ pub enum Step {
     Vouch(Ino, WriterId),
     /// Changes nothing. See [`State::check_is_whole`]. An intent does not keep it, since a lease can end while that stands.
     CheckIsWhole(Ino),
+    /// An [exhumed](Draft::exhume) orphan gains a name, if it still has this version.
+    Revive {
+        ino: Ino,
+        version: u64,
+        link: Link,
+    },
 }
 
 impl Step {
@@ -47,7 +54,7 @@ impl Step {
             Step::Entry { dir: ino, .. } | Step::Link(ino) | Step::Unlink(ino) | Step::Move { ino, .. } => {
                 Some(ino)
             }
-            Step::Vouch(ino, _) | Step::CheckIsWhole(ino) => Some(ino),
+            Step::Vouch(ino, _) | Step::CheckIsWhole(ino) | Step::Revive { ino, .. } => Some(ino),
             Step::HoldTree => Some(Ino::ROOT),
             Step::Add(_) => None,
         }
@@ -98,6 +105,7 @@ impl Draft<'_> {
             }
             Step::Vouch(ino, writer) => self.state().check_sole_writer(*ino, *writer)?,
             Step::CheckIsWhole(ino) => self.state().check_is_whole(*ino)?,
+            Step::Revive { ino, version, link } => self.revive(*ino, *version, link)?,
             Step::HoldTree => self.effects.holds_tree = true,
         }
         Ok(None)
@@ -173,7 +181,7 @@ impl Draft<'_> {
             attr.nlink = 0;
         }
         if attr.nlink == 0 {
-            self.put(keys::orphan(ino), &ino);
+            self.put(keys::orphan(ino), &Orphan { ino, since: self.effects.epoch, exhumed_to: None });
             self.effects.orphaned = true;
         }
         self.store_renamed(&mut attr);

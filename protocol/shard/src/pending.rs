@@ -9,7 +9,8 @@
 
 use std::ops::Range;
 
-use larkfs_base::{Ino, Span};
+use larkfs_base::codec::Since;
+use larkfs_base::{Epoch, Ino, Span};
 use larkfs_meta::{Attr, Data, Extent, Token};
 use serde::{Deserialize, Serialize};
 
@@ -28,11 +29,14 @@ pub(crate) struct Replacement {
     data: Option<Data>,
     /// The old extents in the range have been removed up to here.
     cleared_to: u64,
+    /// Of the change that left it pending. It is merged as if that were still the present.
+    #[serde(with = "Since::<6>")]
+    epoch: Epoch,
 }
 
 impl Replacement {
     pub fn new(ino: Ino, range: Range<u64>, data: Option<Data>) -> Replacement {
-        Replacement { ino, cleared_to: range.start, range, data }
+        Replacement { ino, cleared_to: range.start, range, data, epoch: Epoch::default() }
     }
 
     /// The part that lies within `range`, if any.
@@ -67,7 +71,10 @@ impl State<'_> {
     pub fn window(self, ino: Ino, from: u64, limit: usize) -> (Vec<Extent>, u64) {
         let pending = self.scan(keys::pending(ino, from).successor(), limit + 1);
         let (mut extents, end) = match &pending[..] {
-            [] => (self.scan(keys::extent(ino, from).successor(), limit + 1), u64::MAX),
+            [] => {
+                let found = self.scan_keyed(keys::extent(ino, from).successor(), limit + 1);
+                (found.map(|(_, it)| it.extent).collect(), u64::MAX)
+            }
             pending => {
                 // A full page says nothing of what follows its last.
                 let end = pending.get(limit).map_or(u64::MAX, |last| last.range.end);
@@ -87,7 +94,7 @@ impl State<'_> {
             while extents.len() < limit
                 && let Some(old) = cursor.first_in(self, at..gap_end)
             {
-                extents.extend(old.clip(at..gap_end));
+                extents.extend(old.extent.clip(at..gap_end));
                 at = old.end();
             }
             extents.extend(next.and_then(Replacement::extent));
@@ -117,7 +124,9 @@ impl Draft<'_> {
     pub(crate) fn publish(&mut self, attr: &mut Attr, replacements: impl IntoIterator<Item = Replacement>) {
         debug_assert!(!self.state().has_pending(attr.ino), "the manager merges what is pending first");
         let mut merge = Merge::new(attr.ino, attr.size);
+        attr.written_in = self.effects.epoch;
         for mut replacement in replacements {
+            replacement.epoch = self.effects.epoch;
             self.effects.rewritten.push((attr.ino, replacement.range.clone()));
             attr.stored_bytes += replacement.data.as_ref().map_or(0, Data::len);
             if !self.try_merge(attr, &mut replacement, &mut merge) {
@@ -130,8 +139,10 @@ impl Draft<'_> {
     /// Merges some more of a file's pending replacements into its extent map, or drops them if the file has gone.
     pub fn merge_some(&mut self, ino: Ino) {
         let (mut attr, mut merge) = (self.load_attr(ino).ok(), Merge::new(ino, u64::MAX));
+        let present = self.effects.epoch;
         for mut replacement in self.state().scan(keys::pending(ino, 0), EXTENTS_PER_CHANGE_MAX) {
             let key = keys::pending(ino, replacement.range.end);
+            self.effects.epoch = replacement.epoch;
             if attr.as_mut().is_some_and(|attr| !self.try_merge(attr, &mut replacement, &mut merge)) {
                 self.put(key, &replacement);
                 break;
@@ -139,6 +150,7 @@ impl Draft<'_> {
             replacement.span().inspect(|&span| self.count_dead(span));
             self.delete(key);
         }
+        self.effects.epoch = present;
         let Some(mut attr) = attr else { return };
         // Only the count of blocks changes, which is no cause for a new time. Holders hear of it once, at the end.
         attr.version += 1;
@@ -167,7 +179,7 @@ impl Draft<'_> {
             }
             merge.room -= 1;
         }
-        replacement.extent().inspect(|extent| self.add_extent(attr.ino, extent));
+        replacement.extent().into_iter().for_each(|extent| self.add_new_extent(attr, extent));
         true
     }
 }

@@ -8,10 +8,12 @@
 use std::collections::BTreeMap;
 
 use itertools::Itertools;
-use larkfs_base::{Ino, Segment, SegmentId, Span, Timestamp};
+use larkfs_base::codec::Since;
+use larkfs_base::{Epoch, Ino, Segment, SegmentId, Span, Timestamp};
 use larkfs_meta::{Data, Extent, Refusal};
 use serde::{Deserialize, Serialize};
 
+use crate::lifetimes::Dated;
 use crate::{Draft, Loss, State, keys};
 
 /// Bounds the work of one [`Draft::relocate`].
@@ -37,6 +39,9 @@ pub struct Piece {
     pub len: u32,
     pub ino: Ino,
     pub file_offset: u64,
+    /// If only snapshots have these bytes, the last that may.
+    #[serde(with = "Since::<6>")]
+    pub retired_in: Option<Epoch>,
 }
 
 #[derive(Debug, Clone, Copy, PartialEq, Eq, Serialize, Deserialize)]
@@ -213,9 +218,10 @@ impl Draft<'_> {
         let data = Data::Stored(Span { offset: piece.offset, len: piece.len, ..*from });
         let old = Extent { offset: piece.file_offset, data };
         // It differs only if two moves share a piece, or if the victim was described wrongly.
-        if len > 0 && self.state().get(keys::extent(piece.ino, old.end())).as_ref() == Some(&old) {
-            self.cut_extent(piece.ino, &old, offset..moved.end());
-            self.add_extent(piece.ino, &moved);
+        let found = self.state().extent(piece.ino, old.end(), piece.retired_in);
+        if let Some(found) = found.filter(|found| len > 0 && found.extent == old) {
+            let part = self.take_part(piece.ino, &found, offset..moved.end());
+            self.add_extent(piece.ino, &Dated { extent: moved, ..part });
         }
     }
 
@@ -239,8 +245,9 @@ impl Draft<'_> {
         Ok(())
     }
 
-    pub(crate) fn point_to(&mut self, span: Span, ino: Ino, file_offset: u64) {
-        let piece = Piece { offset: span.offset, len: span.len, ino, file_offset };
+    pub(crate) fn point_to(&mut self, span: Span, ino: Ino, from: &Dated) {
+        let (file_offset, retired_in) = (from.extent.offset, from.retired_in());
+        let piece = Piece { offset: span.offset, len: span.len, ino, file_offset, retired_in };
         self.put(keys::piece(span.segment.id, span.offset + span.len), &piece);
         self.count_live(span);
         if let Some(usage) = self.usage_of(span.segment.id) {

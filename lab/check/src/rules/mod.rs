@@ -64,6 +64,17 @@ pub enum Promise {
     Locks,
     /// Locks on ranges of bytes conflict when they should, and only then.
     RangeLocks,
+    /// A snapshot has all that was saved before it was asked for, and nothing that began after it was taken. Each
+    /// change is wholly in it or wholly out.
+    SnapshotCuts,
+    /// If a snapshot has a change, it has all that the changing node had seen.
+    SnapshotCauses,
+    /// A snapshot reads the same on every node, for as long as it is kept.
+    SnapshotsLast,
+    /// The list of changes between two snapshots leads from one to the other.
+    SnapshotChanges,
+    /// Dropping every snapshot returns all their space.
+    SnapshotSpace,
     /// Calls fail only on a node that crashed, or for a lock that an absent node lost.
     NoErrors,
     /// After healing, every call returns and every node can read and save.
@@ -84,7 +95,7 @@ pub struct Report {
 }
 
 impl Report {
-    fn count(&mut self, promise: Promise) {
+    pub(crate) fn count(&mut self, promise: Promise) {
         *self.checked.entry(promise).or_default() += 1;
     }
 

@@ -3,7 +3,7 @@
 use std::time::Duration;
 
 use anyhow::Result;
-use larkfs_node::{DataState, Status, Verdict};
+use larkfs_node::{DataState, HistoryStatus, Status, Verdict};
 use larkfs_operator::{Activity, NodeState, Survey};
 use serde::Serialize;
 
@@ -82,10 +82,32 @@ fn describe(Report { status, surveyed }: &Report) -> String {
         let garbage = units::size(status.garbage_bytes);
         lines.push(format!("         {garbage} of that is garbage, which is cleaned as room is needed"));
     }
+    lines.extend(describe_history(&status.history));
     lines.push(format!("council  {}, led by {leader}", council.join(" ")));
     lines.push(format!(
         "node     {} of cluster {}, managing {} of {} shards",
         status.node, status.cluster, status.shards_managed, status.shards
     ));
     lines.join("\n")
+}
+
+fn describe_history(history: &HistoryStatus) -> Vec<String> {
+    let count = units::counted(history.snapshots as u64, "snapshot");
+    let oldest = history.oldest_age_seconds.map(|age| format!(", going back {}", units::span(age)));
+    let mut lines = vec![format!("history  {count}{}", oldest.unwrap_or_default())];
+    if history.scheduled_bytes + history.pinned_bytes > 0 {
+        let [scheduled, pinned] = [history.scheduled_bytes, history.pinned_bytes].map(units::size);
+        lines.push(format!(
+            "         {pinned} is kept for pinned ones, and {scheduled} more until the room is needed"
+        ));
+    }
+    let shortened = history.shortened_seconds_ago.map(units::span);
+    lines.extend(shortened.map(|ago| {
+        format!("         warning: shorter than planned, because the disks were crowded {ago} ago")
+    }));
+    lines.push(format!(
+        "backup   {}",
+        history.backup_age_seconds.map_or("none".into(), |age| units::span(age) + " old")
+    ));
+    lines
 }

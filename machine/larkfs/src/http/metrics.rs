@@ -16,11 +16,17 @@ pub fn render(readings: &Readings, status: Option<&Status>) -> String {
             ("cluster_capacity_bytes", status.capacity_bytes),
             ("cluster_used_bytes", status.used_bytes),
             ("cluster_garbage_bytes", status.garbage_bytes),
+            ("cluster_snapshots", status.history.snapshots as u64),
+            ("cluster_history_scheduled_bytes", status.history.scheduled_bytes),
+            ("cluster_history_pinned_bytes", status.history.pinned_bytes),
+            ("cluster_history_shortened", u64::from(status.history.shortened_seconds_ago.is_some())),
             ("shards_managed", u64::from(status.shards_managed)),
         ]
     });
     // A node that is still waiting for its cluster must trip the same alert.
     let cluster = cluster.chain(status.is_none().then_some(("cluster_healthy", 0)));
+    let cluster = cluster
+        .chain(status.and_then(|it| Some(("cluster_backup_age_seconds", it.history.backup_age_seconds?))));
     let mut text = String::new();
     for (name, value) in cluster.chain(readings.gauges.iter().map(|(&name, &value)| (name, value))) {
         text += &format!("# TYPE larkfs_{name} gauge\nlarkfs_{name} {value}\n");

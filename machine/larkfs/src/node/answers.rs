@@ -55,6 +55,7 @@ async fn carry_out(
         Request::PrepareForSleep if let Some(mount) = mount => json!(mount.prepare_for_sleep().await),
         Request::Wake if let Some(mount) = mount => json!(mount.wake()),
         Request::PrepareForSleep => json!(bridge.prepare_for_sleep().await),
+        Request::History => json!(node().map(drop)?),
         Request::Wake => json!(bridge.wake().await),
         Request::Petition(petition) => json!(operator()?.petition(&petition).await?),
     })

@@ -1,11 +1,13 @@
 //! What an operator does to a real cluster, through the program's own commands.
 
+mod backup;
 mod browser;
 mod commands;
 #[path = "../common/mod.rs"]
 mod common;
 mod dashboard;
 mod disks;
+mod history;
 mod loss;
 mod mount_point;
 mod upkeep;

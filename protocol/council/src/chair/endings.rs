@@ -115,7 +115,7 @@ impl Chair {
     }
 
     /// Whether `council` is the only one whose grants anybody may be relying on.
-    fn is_undisputed(&self, council: u64) -> bool {
+    pub(super) fn is_undisputed(&self, council: u64) -> bool {
         let draft = self.draft.borrow();
         *draft.succession() == Succession::Complete && draft.map().council.version == council
     }
@@ -141,7 +141,7 @@ impl Chair {
     }
 
     /// The testimonies of a majority of `seats` if they answer, and of those that are not much slower.
-    async fn hear(&self, seats: &[ReplicaId], request: &Testify) -> Vec<Testimony> {
+    pub(super) async fn hear(&self, seats: &[ReplicaId], request: &Testify) -> Vec<Testimony> {
         let (rpc, host) = (self.local.view.rpc(), self.local.host());
         let ask = async |seat: &ReplicaId| match rpc.hail(seat.node, request).await {
             Some(testimony) => testimony,

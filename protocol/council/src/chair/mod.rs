@@ -11,6 +11,8 @@ mod losses;
 mod petitions;
 mod planning;
 mod quarantine;
+mod schedule;
+mod snapshots;
 mod stand_ins;
 
 use std::cell::{Cell, RefCell};
@@ -63,6 +65,8 @@ impl Chair {
             }
         });
         serve(local, || Admission::NotChair, |chair, caller, request: Enrol| chair.admit(caller, request));
+        serve(local, || None, |chair, _, order| chair.fulfil(order));
+        snapshots::answer_announcements(&local.view);
         serve(local, || None, |chair, _, GiveBack(lease)| chair.take_back(lease));
         serve(local, || Ruling::NotLeader, |chair, caller, petition| chair.rule_on(caller.node, petition));
         serve(
@@ -127,6 +131,7 @@ impl Chair {
             host.spawn_scoped(chair.clone().spread_news()),
             host.spawn_scoped(chair.clone().complete_successions()),
             host.spawn_scoped(chair.clone().plan()),
+            host.spawn_scoped(chair.clone().follow_schedule()),
             host.spawn_scoped(local.contacts.clone().seek_rivals()),
             host.spawn_scoped(chair.clone().review_quarantines()),
         ];

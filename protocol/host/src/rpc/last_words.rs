@@ -39,7 +39,10 @@ impl Rpc {
         let ((cluster, from), life) = (self.0.identity.get(), self.0.fence.own.get());
         let kind = call.map(|call| Kind::Refused { call, refusal: Refusal::Crashed });
         Blame(kind.map(|kind| {
-            (caller.address, Envelope { cluster, from, to: caller.node, life, reign: None, kind })
+            (
+                caller.address,
+                Envelope { cluster, from, to: caller.node, life, reign: None, epoch: self.epoch(), kind },
+            )
         }))
     }
 }

@@ -2,7 +2,7 @@
 
 use std::net::SocketAddr;
 
-use larkfs_base::{ClusterId, Instant, NodeId};
+use larkfs_base::{ClusterId, Epoch, Instant, NodeId};
 use serde::{Deserialize, Serialize};
 
 use super::{Life, ReignId};
@@ -57,6 +57,8 @@ pub(super) struct Envelope {
     pub to: NodeId,
     pub life: Option<Life>,
     pub reign: Option<ReignId>,
+    /// See [`Rpc::epoch`](super::Rpc::epoch).
+    pub epoch: Epoch,
     pub kind: Kind,
 }
 

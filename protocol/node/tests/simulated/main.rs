@@ -8,6 +8,7 @@ mod cold_starts;
 mod deposed;
 mod early_backups;
 mod failover;
+mod history;
 mod joining;
 mod later_backups;
 mod leases;

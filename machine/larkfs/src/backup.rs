@@ -1,0 +1,97 @@
+//! Backups: plain trees that each equal one snapshot, and share their unchanged files. See journal/backup.md.
+//!
+//! | File | Mechanism |
+//! |---|---|
+//! | `destination` | the generations, and what lets an interrupted run go on |
+//! | `plan` | which paths are out of date, and where the last generation has their files |
+//! | `fill` | putting those paths in |
+//! | `verify` | comparing a generation with its snapshot |
+//!
+//! Linking a million files takes longer than copying a hundred. So once there are enough generations, the oldest is
+//! *recycled*: the paths that have changed since are taken out of it, and then put in as they are now.
+
+mod destination;
+mod fill;
+mod plan;
+mod verify;
+
+use std::collections::BTreeSet;
+use std::path::{Path, PathBuf};
+
+use anyhow::{Context, Result};
+use larkfs_history::{History, Overview};
+use larkfs_host::Class;
+use larkfs_map::Order;
+
+use self::destination::{Destination, Generation};
+use self::plan::Plan;
+use crate::tree::Source;
+
+pub struct Summary {
+    pub generation: PathBuf,
+    pub snapshot: String,
+    pub is_resumed: bool,
+    /// There was no earlier generation to build on.
+    pub is_full: bool,
+    pub files_copied: u64,
+    /// Directories that are empty in the backup.
+    pub scratch: Vec<PathBuf>,
+    /// Files that have lost data in the cluster, and are left out.
+    pub lost: Vec<PathBuf>,
+    pub mismatches: Vec<(PathBuf, &'static str)>,
+}
+
+/// `progress` is told of each file, with no bytes, and of all bytes that are read.
+pub async fn run(
+    history: &History,
+    dir: &Path,
+    keep: usize,
+    verifies: bool,
+    progress: &dyn Fn(u64),
+) -> Result<Summary> {
+    let Overview { catalog, cluster, era, .. } = history.overview(true).await?;
+    let mut destination =
+        Destination::open(dir, cluster).with_context(|| format!("cannot use {}", dir.display()))?;
+    // When a council is founded anew, shards may go back in time, and their snapshots with them.
+    let find = |it: &Generation| catalog.find(&it.snapshot).filter(|_| it.era == era);
+    let base = destination.latest().and_then(|latest| Some((find(latest)?, latest.clone())));
+    let resumed = destination.unfinished().and_then(find);
+    let snapshot = match resumed {
+        Some(snapshot) => snapshot,
+        None => history.take(Some(destination.begin(era, base.is_some().then_some(keep))?), true).await?,
+    };
+    let plan = match &base {
+        Some((earlier, latest)) => Plan::new(history.changes(*earlier, snapshot).await?, latest),
+        None => Plan::from_nothing(),
+    };
+    let (tree, stale) = destination.prune(&plan.stale)?;
+    let previous = base.as_ref().map(|(_, latest)| destination.tree(latest)).transpose()?;
+    let source = Source { history, snapshot, class: Class::Background, progress };
+    let filled = fill::run(source, &plan, &stale, previous.as_ref(), &tree, &destination.staging()?).await?;
+
+    let catalog = history.catalog().await?;
+    let taken = catalog.snapshots.get(&snapshot).ok_or(larkfs_history::Error::Dropped)?;
+    let inherited =
+        base.iter().flat_map(|(_, it)| &it.scratch).map(PathBuf::from).filter(|it| !stale.covers(it));
+    let scratch = Vec::from_iter(BTreeSet::from_iter(inherited.chain(filled.scratch)));
+    let generation = destination.finish(taken.taken, &plan.stale, &scratch, &filled.lost)?;
+    let mismatches = if verifies { verify::run(source, &tree).await? } else { Vec::new() };
+    destination.note_flaws(mismatches.iter().map(|(path, _)| path))?;
+    destination.drop_all_but(keep)?;
+    if mismatches.is_empty() && filled.lost.is_empty() {
+        history.order(Order::NoteBackup(snapshot)).await?;
+    }
+    let former =
+        catalog.snapshots.iter().filter(|&(&epoch, it)| epoch != snapshot && destination.has_named(&it.name));
+    history.order(Order::Drop(former.map(|(&epoch, _)| epoch).collect())).await?;
+    Ok(Summary {
+        generation,
+        snapshot: taken.name.clone(),
+        is_resumed: resumed.is_some(),
+        is_full: base.is_none(),
+        files_copied: filled.files_copied,
+        scratch,
+        lost: filled.lost,
+        mismatches,
+    })
+}

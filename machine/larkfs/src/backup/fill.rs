@@ -1,0 +1,199 @@
+//! Putting the missing paths into a generation. Whatever is there already is right, so this can be done twice.
+
+use std::cell::{Cell, RefCell};
+use std::collections::{BTreeMap, BTreeSet};
+use std::ffi::{OsStr, OsString};
+use std::fs::{self, File};
+use std::os::unix::ffi::OsStrExt;
+use std::path::{Path, PathBuf};
+
+use anyhow::{Context, Result};
+use futures::future::try_join_all;
+use futures::{StreamExt, TryStreamExt, stream};
+use larkfs_base::{Ino, MIB};
+use larkfs_history::{Error, Version, child_path, walk};
+use larkfs_meta::{Entry, Kind, Name, Scratch};
+
+use super::destination::make_private_directory;
+use super::plan::{Plan, Stale};
+use crate::tree::{Source, Tree, set_attributes};
+
+/// In one directory.
+const FILES_AT_ONCE_MAX: usize = 8;
+/// For more names than this, a directory is listed.
+const LOOKUPS_MAX: usize = 32;
+/// How much an interruption may cost. Each batch takes one sync.
+const STAGED_FILES_MAX: usize = 8192;
+const STAGED_BYTES_MAX: u64 = 256 * MIB as u64;
+
+#[derive(Default)]
+pub struct Filled {
+    pub files_copied: u64,
+    pub scratch: Vec<PathBuf>,
+    pub lost: Vec<PathBuf>,
+}
+
+struct Fill<'a> {
+    source: Source<'a>,
+    plan: &'a Plan,
+    stale: &'a Stale,
+    routes: BTreeMap<&'a Path, BTreeSet<OsString>>,
+    previous: Option<&'a Tree>,
+    tree: &'a Tree,
+    staging: &'a Path,
+    /// Copies that get their names after the next sync.
+    staged: RefCell<Vec<(PathBuf, PathBuf)>>,
+    staged_bytes: Cell<u64>,
+    /// Files with several names wait until all of those are known.
+    linked: RefCell<BTreeMap<Ino, Vec<Item>>>,
+    /// They get their attributes last.
+    directories: RefCell<Vec<Item>>,
+    filled: RefCell<Filled>,
+}
+
+struct Item {
+    path: PathBuf,
+    version: Version,
+    /// Its path in the previous generation.
+    origin: Option<PathBuf>,
+}
+
+pub async fn run(
+    source: Source<'_>,
+    plan: &Plan,
+    stale: &Stale,
+    previous: Option<&Tree>,
+    tree: &Tree,
+    staging: &Path,
+) -> Result<Filled> {
+    let (routes, (staged, staged_bytes, linked, directories, filled)) = (stale.routes(), Default::default());
+    let fill = Fill {
+        source,
+        plan,
+        stale,
+        routes,
+        previous,
+        tree,
+        staging,
+        staged,
+        staged_bytes,
+        linked,
+        directories,
+        filled,
+    };
+    let version = source.history.version(source.snapshot, Ino::ROOT).await?.ok_or(Error::Inconsistent)?;
+    let root = Item { path: PathBuf::new(), version, origin: Some(PathBuf::new()) };
+    walk(vec![root], async |dir| fill.directory(dir).await).await?;
+    fill.hard_links().await?;
+    for dir in fill.directories.take().iter().rev() {
+        set_attributes(&tree.place(&dir.path)?, &dir.version).with_context(|| failure(&dir.path))?;
+    }
+    Ok(fill.filled.take())
+}
+
+fn failure(path: &Path) -> String {
+    format!("cannot back up {:?}", Path::new("/").join(path))
+}
+
+impl Fill<'_> {
+    /// Returns the subdirectories that need the same.
+    async fn directory(&self, dir: Item) -> Result<Vec<Item>> {
+        make_private_directory(&self.tree.place(&dir.path)?).with_context(|| failure(&dir.path))?;
+        if dir.version.attr.scratch == Scratch::Top {
+            self.filled.borrow_mut().scratch.push(dir.path.clone());
+        }
+        let entries = self.stale_entries(&dir).await?;
+        let items = self.source.history.with_versions(self.source.snapshot, entries).await?.into_iter().map(
+            |(name, version)| {
+                let path = child_path(&dir.path, &name);
+                Item { origin: self.plan.origin(&path, dir.origin.as_deref()), path, version }
+            },
+        );
+        let (below, files): (Vec<Item>, Vec<Item>) =
+            items.partition(|it| it.version.attr.kind == Kind::Directory);
+        stream::iter(files)
+            .map(Ok)
+            .try_for_each_concurrent(FILES_AT_ONCE_MAX, |file| self.file(file))
+            .await?;
+        self.directories.borrow_mut().push(dir);
+        Ok(below)
+    }
+
+    async fn stale_entries(&self, dir: &Item) -> Result<Vec<(Name, Entry)>> {
+        let (Source { history, snapshot, .. }, ino) = (self.source, dir.version.attr.ino);
+        let lookup = async |name: &OsString| {
+            let name = Name::new(name.as_bytes())?;
+            anyhow::Ok(history.lookup(snapshot, ino, &name).await?.map(|entry| (name, entry)))
+        };
+        Ok(match self.routes.get(&*dir.path) {
+            _ if self.stale.covers(&dir.path) => history.list(snapshot, ino).await?,
+            Some(names) if names.len() > LOOKUPS_MAX => {
+                let all = history.list(snapshot, ino).await?.into_iter();
+                all.filter(|(name, _)| names.contains(OsStr::from_bytes(name.as_bytes()))).collect()
+            }
+            names => {
+                try_join_all(names.into_iter().flatten().map(lookup)).await?.into_iter().flatten().collect()
+            }
+        })
+    }
+
+    async fn file(&self, file: Item) -> Result<()> {
+        (self.source.progress)(0);
+        let (place, attr) = (self.tree.place(&file.path)?, &file.version.attr);
+        let origin = file.origin.as_ref().filter(|origin| self.plan.may_share(attr.ino, origin));
+        let share = || fs::hard_link(&*self.previous?.place(origin?).ok()?, &*place).ok();
+        if share().is_some() || attr.nlink == 1 && place.symlink_metadata().is_ok() {
+            Ok(())
+        } else if attr.nlink > 1 {
+            self.linked.borrow_mut().entry(attr.ino).or_default().push(file);
+            Ok(())
+        } else {
+            drop(place);
+            self.copy(&file).await
+        }
+    }
+
+    async fn copy(&self, Item { path, version, .. }: &Item) -> Result<()> {
+        let copy = self.staging.join(version.attr.ino.to_string());
+        match self.source.create(&copy, &version.attr).await {
+            Err(error) if error.downcast_ref() == Some(&Error::DataLost) => {
+                self.filled.borrow_mut().lost.push(path.clone())
+            }
+            created => {
+                created.and_then(|_| set_attributes(&copy, version)).with_context(|| failure(path))?;
+                self.staged.borrow_mut().push((copy, path.clone()));
+                self.staged_bytes.update(|bytes| bytes + version.attr.stored_bytes);
+                self.filled.borrow_mut().files_copied += 1;
+            }
+        }
+        let is_due =
+            self.staged.borrow().len() >= STAGED_FILES_MAX || self.staged_bytes.get() >= STAGED_BYTES_MAX;
+        if is_due { self.name_staged_copies() } else { Ok(()) }
+    }
+
+    fn name_staged_copies(&self) -> Result<()> {
+        rustix::fs::syncfs(File::open(self.staging)?)?;
+        self.staged_bytes.set(0);
+        for (copy, path) in self.staged.take() {
+            fs::rename(copy, &*self.tree.place(&path)?).with_context(|| failure(&path))?;
+        }
+        Ok(())
+    }
+
+    async fn hard_links(&self) -> Result<()> {
+        let groups = self.linked.take();
+        let present =
+            |it: &Item| self.tree.place(&it.path).ok().filter(|place| place.symlink_metadata().is_ok());
+        let absent = groups.values().filter(|names| names.iter().find_map(present).is_none());
+        let copies = stream::iter(absent).map(|names| Ok(&names[0]));
+        copies.try_for_each_concurrent(FILES_AT_ONCE_MAX, |first| self.copy(first)).await?;
+        self.name_staged_copies()?;
+        for names in groups.values() {
+            let Some(first) = names.iter().find_map(present) else { continue };
+            for Item { path, .. } in names.iter().filter(|it| present(it).is_none()) {
+                fs::hard_link(&*first, &*self.tree.place(path)?).with_context(|| failure(path))?;
+            }
+        }
+        Ok(())
+    }
+}

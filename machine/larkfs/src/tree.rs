@@ -1,0 +1,246 @@
+//! Copying files of a snapshot into a tree of directories, and comparing the two.
+//!
+//! Root does this where users can put symbolic links, so no path is followed through one. That also lets paths be of any
+//! length.
+
+use std::collections::BTreeMap;
+use std::ffi::{OsStr, OsString};
+use std::fs::{self, File, Metadata, Permissions};
+use std::io;
+use std::os::fd::{AsRawFd, OwnedFd};
+use std::os::unix::ffi::OsStrExt;
+use std::os::unix::fs::{FileExt, MetadataExt, PermissionsExt};
+use std::path::{Path, PathBuf};
+
+use anyhow::{Context, Result, ensure};
+use futures::{StreamExt, TryStreamExt, stream};
+use larkfs_base::{Epoch, MIB};
+use larkfs_history::{History, Pieces, Version};
+use larkfs_host::Class;
+use larkfs_meta::{Attr, Kind};
+use rustix::fs::{AtFlags, CWD, FileType, Mode, OFlags, SeekFrom, Timespec, Timestamps};
+
+const CHUNK_BYTES: u64 = 2 * MIB as u64;
+const CHUNKS_AT_ONCE_MAX: usize = 16;
+/// The tree's own machine gives every file one.
+const LABEL_XATTR: &str = "security.selinux";
+
+pub struct Tree(OwnedFd);
+
+/// A name in a directory that is held open. As a path it is short, and valid for as long as this lives.
+pub struct Place {
+    _dir: OwnedFd,
+    path: PathBuf,
+}
+
+impl std::ops::Deref for Place {
+    type Target = Path;
+
+    fn deref(&self) -> &Path {
+        &self.path
+    }
+}
+
+/// Opens whatever has the name, even a symbolic link. The result's path leads to just that.
+fn hold(path: &Path, flags: OFlags) -> io::Result<(OwnedFd, PathBuf)> {
+    let held =
+        rustix::fs::open(path, OFlags::PATH | OFlags::NOFOLLOW | OFlags::CLOEXEC | flags, Mode::empty())?;
+    let path = path_to(&held);
+    Ok((held, path))
+}
+
+fn path_to(held: &OwnedFd) -> PathBuf {
+    format!("/proc/self/fd/{}", held.as_raw_fd()).into()
+}
+
+impl Tree {
+    pub fn open(root: &Path) -> io::Result<Tree> {
+        Ok(Tree(hold(&root.join("."), OFlags::DIRECTORY)?.0))
+    }
+
+    pub fn place(&self, path: &Path) -> io::Result<Place> {
+        let descend = |dir, name| Ok::<_, io::Error>(hold(&path_to(&dir).join(name), OFlags::DIRECTORY)?.0);
+        let dir = path.parent().into_iter().flatten().try_fold(self.0.try_clone()?, descend)?;
+        Ok(Place { path: path_to(&dir).join(path.file_name().unwrap_or(".".as_ref())), _dir: dir })
+    }
+}
+
+fn file_type(kind: Kind) -> FileType {
+    match kind {
+        Kind::File => FileType::RegularFile,
+        Kind::Directory => FileType::Directory,
+        Kind::Symlink => FileType::Symlink,
+        Kind::Fifo => FileType::Fifo,
+        Kind::Socket => FileType::Socket,
+        Kind::CharDevice => FileType::CharacterDevice,
+        Kind::BlockDevice => FileType::BlockDevice,
+    }
+}
+
+fn is_of_kind(found: &Metadata, kind: Kind) -> bool {
+    FileType::from_raw_mode(found.mode()) == file_type(kind)
+}
+
+fn has_time_of(found: &Metadata, attr: &Attr) -> bool {
+    (found.mtime(), found.mtime_nsec()) == (attr.mtime.seconds, attr.mtime.nanos.into())
+}
+
+/// Each name whose value differs, with the one that it should have.
+fn wrong_xattrs<'a>(path: &Path, old: &'a Version) -> io::Result<BTreeMap<OsString, Option<&'a [u8]>>> {
+    let present = match xattr::list_deref(path) {
+        Err(error) if error.kind() == io::ErrorKind::Unsupported => Vec::new(),
+        listed => listed?.collect(),
+    };
+    let wanted =
+        old.xattrs.iter().map(|(name, value)| (OsStr::from_bytes(name).to_owned(), Some(&value[..])));
+    let mut all = BTreeMap::from_iter(present.into_iter().map(|name| (name, None)).chain(wanted));
+    all.retain(|name, value| {
+        name != LABEL_XATTR && xattr::get_deref(path, name).ok().flatten().as_deref() != *value
+    });
+    Ok(all)
+}
+
+/// Changes only what differs, so that it needs no right that the change does not.
+pub fn set_attributes(path: &Path, old: &Version) -> Result<()> {
+    let ((_held, path), attr) = (hold(path, OFlags::empty())?, &old.attr);
+    let found = path.metadata()?;
+    ensure!(is_of_kind(&found, attr.kind), "something else has taken its name");
+    if (found.uid(), found.gid()) != (attr.uid, attr.gid) {
+        std::os::unix::fs::chown(&path, Some(attr.uid), Some(attr.gid)).context("cannot set its owner")?;
+    }
+    for (name, value) in wrong_xattrs(&path, old)? {
+        let set =
+            value.map_or_else(|| xattr::remove_deref(&path, &name), |it| xattr::set_deref(&path, &name, it));
+        set.with_context(|| format!("cannot set its extended attribute {name:?}"))?;
+    }
+    if attr.kind != Kind::Symlink && path.metadata()?.mode() & 0o7777 != u32::from(attr.mode) {
+        fs::set_permissions(&path, Permissions::from_mode(attr.mode.into()))
+            .context("cannot set its mode")?;
+    }
+    if !has_time_of(&found, attr) {
+        let [last_access, last_modification] =
+            [attr.atime, attr.mtime].map(|it| Timespec { tv_sec: it.seconds, tv_nsec: it.nanos.into() });
+        let times = Timestamps { last_access, last_modification };
+        rustix::fs::utimensat(CWD, &path, &times, AtFlags::empty()).context("cannot set its time")?;
+    }
+    Ok(())
+}
+
+/// One snapshot, as a source of files.
+#[derive(Clone, Copy)]
+pub struct Source<'a> {
+    pub history: &'a History,
+    pub snapshot: Epoch,
+    pub class: Class,
+    /// Told of all bytes that are read.
+    pub progress: &'a dyn Fn(u64),
+}
+
+impl Source<'_> {
+    /// Makes anything but a directory, with its contents and without its attributes.
+    pub async fn create(&self, path: &Path, attr: &Attr) -> Result<Option<File>> {
+        if attr.kind == Kind::Symlink {
+            std::os::unix::fs::symlink(self.target(attr).await?, path)?;
+            return Ok(None);
+        }
+        rustix::fs::mknodat(CWD, path, file_type(attr.kind), Mode::RUSR | Mode::WUSR, attr.rdev.into())?;
+        if attr.kind == Kind::File { self.overwrite(path, attr).await.map(Some) } else { Ok(None) }
+    }
+
+    /// Holes stay holes.
+    pub async fn overwrite(&self, path: &Path, attr: &Attr) -> Result<File> {
+        let (_held, path) = hold(path, OFlags::empty())?;
+        ensure!(path.metadata()?.is_file(), "something else has taken its name");
+        let file = File::options().write(true).truncate(true).open(path)?;
+        let write = |_, pieces: &Pieces| {
+            pieces.data.iter().try_for_each(|(offset, bytes)| file.write_all_at(bytes, *offset))
+        };
+        self.for_each_part(attr, write).await?;
+        if file.metadata()?.len() < attr.size {
+            file.set_len(attr.size)?;
+        }
+        Ok(file)
+    }
+
+    /// How the path differs from `old`, if it does. What is in a directory is not looked at.
+    pub async fn compare(&self, path: &Path, old: &Version) -> Result<Option<&'static str>> {
+        let Ok((_held, held_path)) = hold(path, OFlags::empty()) else { return Ok(Some("missing")) };
+        let (found, attr) = (held_path.metadata()?, &old.attr);
+        let has_contents = is_of_kind(&found, attr.kind)
+            && match attr.kind {
+                Kind::File => {
+                    found.len() == attr.size && self.has_bytes_of(&File::open(&held_path)?, attr).await?
+                }
+                Kind::Symlink => path.read_link()?.into_os_string() == self.target(attr).await?,
+                Kind::CharDevice | Kind::BlockDevice => found.rdev() == u64::from(attr.rdev),
+                Kind::Directory | Kind::Fifo | Kind::Socket => true,
+            };
+        let has_attributes = (found.uid(), found.gid(), found.mode() & 0o7777)
+            == (attr.uid, attr.gid, attr.mode.into())
+            && has_time_of(&found, attr)
+            && wrong_xattrs(&held_path, old)?.is_empty();
+        Ok(if has_contents {
+            (!has_attributes).then_some("other attributes")
+        } else {
+            Some("other contents")
+        })
+    }
+
+    async fn has_bytes_of(&self, file: &File, attr: &Attr) -> Result<bool> {
+        let is_same = std::cell::Cell::new(true);
+        let compare = |mut at, pieces: &Pieces| {
+            for (offset, bytes) in
+                pieces.data.iter().map(|(offset, it)| (*offset, &it[..])).chain([(pieces.end, &[][..])])
+            {
+                is_same.set(
+                    is_same.get() && is_zero(file, at, offset)? && read(file, offset, bytes.len())? == bytes,
+                );
+                at = offset + bytes.len() as u64;
+            }
+            Ok(())
+        };
+        self.for_each_part(attr, compare).await.map(|()| is_same.get())
+    }
+
+    /// Covers the whole file, in any order. `take` is told where each part begins.
+    async fn for_each_part(&self, attr: &Attr, take: impl Fn(u64, &Pieces) -> io::Result<()>) -> Result<()> {
+        // A file that is mostly holes is read in one sweep, which skips them.
+        let chunk_bytes = if attr.stored_bytes < attr.size / 2 { attr.size } else { CHUNK_BYTES };
+        let read_chunk = async |mut at: u64| {
+            let end = attr.size.min(at + chunk_bytes);
+            while at < end {
+                let pieces = self.history.read_some(self.snapshot, attr.ino, at..end, self.class).await?;
+                take(at, &pieces)?;
+                (self.progress)(pieces.data.iter().map(|(_, bytes)| bytes.len() as u64).sum());
+                at = pieces.end;
+            }
+            Ok(())
+        };
+        let chunks = stream::iter((0..attr.size).step_by(chunk_bytes as usize));
+        chunks.map(Ok).try_for_each_concurrent(CHUNKS_AT_ONCE_MAX, read_chunk).await
+    }
+
+    async fn target(&self, link: &Attr) -> Result<OsString> {
+        Ok(OsStr::from_bytes(&self.history.read(self.snapshot, link.ino, 0..link.size).await?).into())
+    }
+}
+
+fn read(file: &File, offset: u64, len: usize) -> io::Result<Vec<u8>> {
+    let mut bytes = vec![0; len];
+    file.read_exact_at(&mut bytes, offset).map(|()| bytes)
+}
+
+fn is_zero(file: &File, mut at: u64, end: u64) -> io::Result<bool> {
+    while at < end {
+        at = match rustix::fs::seek(file, SeekFrom::Data(at)) {
+            Err(rustix::io::Errno::NXIO) => end,
+            data => end.min(data?),
+        };
+        let bytes = read(file, at, (end - at).min(CHUNK_BYTES) as usize)?;
+        if bytes.iter().any(|&byte| byte != 0) {
+            return Ok(false);
+        }
+        at += bytes.len() as u64;
+    }
+    Ok(true)
+}

@@ -1,0 +1,171 @@
+//! Snapshots, changes, versions and restoring.
+
+use std::fs;
+use std::os::unix::fs::MetadataExt;
+use std::os::unix::process::CommandExt;
+use std::path::Path;
+
+use serde_json::json;
+
+use crate::*;
+
+const ARTIST: u32 = 4001;
+
+/// Every kind of thing that a tree may hold.
+pub const SHOW: &str = r#"
+    mkdir -p show/shot1/cache show/shot2 show/empty
+    head -c 5000000 /dev/urandom > show/shot1/scene
+    for n in $(seq 150); do echo $n > show/shot1/cache/$n; done
+    echo odd > "show/$(printf 'a \377\nb')"
+    ln show/shot1/scene show/shot2/published
+    ln -s ../shot1/scene show/shot2/symlink
+    mkfifo show/pipe
+    truncate -s 50G show/sparse && echo end >> show/sparse
+    echo notes > notes && mv notes show/shot2 && setfattr -n user.take -v 7 show/shot2/notes
+    setfacl -m u:4002:r show/shot2/notes && setfacl -d -m g:4003:rwx show/shot2 && chmod g+s show/shot2
+    [ $(id -u) != 0 ] || chown -hR 4001:4001 show/shot2
+    touch -d 2001-02-03 show/shot1/cache/1 show/shot1
+"#;
+
+pub fn shell(dir: &Path, script: &str) -> String {
+    shell_as(rustix::process::geteuid().as_raw(), dir, script)
+}
+
+/// The user may have no right to the program's directory, so `larkfs` runs it by a descriptor.
+fn shell_as(user: u32, dir: &Path, script: &str) -> String {
+    let mut command = Command::new("bash");
+    command.arg("-euc").arg(format!("larkfs() {{ /proc/self/fd/0 \"$@\"; }}; {script}"));
+    if user != rustix::process::geteuid().as_raw() {
+        command.uid(user).gid(user);
+    }
+    let output = command.current_dir(dir).stdin(fs::File::open(LARKFS).unwrap()).output().unwrap();
+    let printed = String::from_utf8_lossy(&[output.stdout, output.stderr].concat()).into_owned();
+    assert!(output.status.success(), "{script}\n{printed}");
+    printed
+}
+
+/// All that a copy must preserve, as other programs see it.
+pub fn listing(dir: &Path) -> String {
+    let script = r"
+        find . -type d -printf '%p %m %U %G %T@\n' -o -printf '%p %y %m %U %G %T@ %s %l\n' | sort
+        find . -type f -size -100M -print0 | sort -z | xargs -0 md5sum
+        find . -print0 | sort -z | xargs -0 getfattr -hdm-";
+    shell(dir, script)
+}
+
+#[test]
+fn a_deleted_tree_comes_back_whole_and_without_copying() {
+    with_cluster(3, &[], |cluster| {
+        let [here, there, _] = &cluster.mounts()[..] else { unreachable!() };
+        shell(here, SHOW);
+        let before = listing(&there.join("show"));
+        assert_eq!(report(&["snapshot", "take", "monday"], here)["kept"], "pinned");
+        let reaped = || -> u64 {
+            let count = |node: &larkfs_cluster::Node| {
+                node.ask("meters").unwrap()["counters"]["manager_orphans_reaped"].as_u64()
+            };
+            cluster.nodes().iter().filter_map(count).sum()
+        };
+        // The files are gone the first time, and are still orphans the second.
+        for _ in 0..2 {
+            shell(here, "rm -r show");
+            eventually("the files reaped", || reaped() > 150);
+            let restored = report(&["restore", "--from", "monday"], here.join("show"));
+            assert_eq!(
+                [&restored["revived"], &restored["copied"], &restored["failures"]],
+                [&json!(162), &json!(0), &json!([])]
+            );
+            assert_eq!([listing(&here.join("show")), listing(&there.join("show"))], [&before[..]; 2]);
+            assert_eq!(there.join("show/shot2/published").metadata().unwrap().nlink(), 2);
+        }
+        shell(there, "rm -r show; larkfs restore --from monday show/shot1/cache/7");
+        assert_eq!(shell(here, "find show -type f | xargs cat"), "7\n");
+    });
+}
+
+#[test]
+fn a_scene_that_was_saved_over_has_versions_and_a_restore_can_be_undone() {
+    with_cluster(3, &[], |cluster| {
+        let [here, there, _] = &cluster.mounts()[..] else { unreachable!() };
+        let script = "
+            larkfs snapshot schedule off .; mkdir shot; echo one > shot/scene; echo x > shot/old; larkfs snapshot take a .
+            echo two > shot/scene; larkfs snapshot take b .; larkfs snapshot take c .
+            echo three > shot/new; mv shot/new shot/scene; chmod 600 shot/old; mv shot final; larkfs snapshot take d .";
+        shell(here, script);
+        let versions = report(&["versions"], there.join("final/scene"));
+        let brief = versions.as_array().unwrap().iter().map(|it| json!([it["snapshot"], it["is_current"]]));
+        assert_eq!(Value::from_iter(brief), json!([["a", false], ["c", false], ["d", true]]));
+        assert_eq!(shell(there, "larkfs changes a b .; larkfs changes b c ."), "modified    shot/scene\n");
+        let changes = "moved       shot/ -> final/\nattributes  final/old\ncreated     final/scene\ndeleted     shot/scene\n";
+        assert_eq!(shell(there, "larkfs changes a d ."), changes);
+
+        for (from, contents) in [("", "two\n"), ("--from a", "one\n"), ("", "two\n"), ("--from d", "three\n")]
+        {
+            shell(there, &format!("larkfs restore {from} final/scene"));
+            assert_eq!(fs::read_to_string(here.join("final/scene")).unwrap(), contents);
+        }
+    });
+}
+
+#[test]
+fn bad_requests_about_history_get_clear_errors() {
+    with_cluster(3, &[], |cluster| {
+        let here = &cluster.mounts()[0];
+        shell(
+            here,
+            "mkdir -p full/x frames; larkfs scratch frames; echo 1 > frames/1; larkfs snapshot take a .; larkfs snapshot take b .",
+        );
+        for (command, error) in [
+            ("larkfs snapshot take a .", "there is a snapshot named a already"),
+            ("larkfs snapshot take x/y .", "must not begin with a dot or a dash, or have a slash"),
+            ("larkfs snapshot drop a nope .", "there is no snapshot named \"nope\""),
+            ("larkfs snapshot drop .", "name a snapshot"),
+            ("larkfs snapshot schedule hourly .", "expected some such as 60x1m"),
+            ("larkfs snapshot schedule 9999x1m .", "at most 500"),
+            ("larkfs changes b a .", "name the earlier one first"),
+            ("larkfs restore never", "no snapshot has"),
+            ("larkfs restore --from a frames/1", "snapshot a does not have"),
+            ("larkfs restore ../../cluster.json", "is not on a larkfs mount"),
+            ("larkfs scratch full", "is not empty"),
+            ("larkfs backup copy .", "must be outside"),
+            ("larkfs backup ../.. .", "neither empty nor a larkfs backup"),
+            ("ln frames/1 kept", "cross-device"),
+        ] {
+            let printed = shell(here, &format!("! {command}"));
+            assert!(printed.contains(error), "{command}: {printed}");
+        }
+        assert_eq!(shell(here, "larkfs snapshot schedule 3x2h,10x90s ."), "10x90s 3x2h\n");
+    });
+}
+
+#[test]
+fn a_user_restores_only_what_they_could_have_read_and_written() {
+    if !larkfs_cluster::has_root() {
+        return;
+    }
+    with_cluster(3, &[], |cluster| {
+        let here = &cluster.mounts()[0];
+        let script = "
+            chmod a+x ../.. ..; mkdir -m 777 shot; mkdir -m 700 private; echo x > private/open; chmod 666 private/open
+            echo secret > shot/secret; chmod 600 shot/secret; echo own > shot/own; chown 4001 shot/own
+            echo secret > shot/reused; chmod 600 shot/reused; larkfs snapshot take a .
+            echo public > shot/reused; chmod 666 shot/reused; rm shot/own shot/secret private/open";
+        shell(here, script);
+        let printed = shell_as(ARTIST, here, "! larkfs restore --from a shot");
+        assert!(printed.contains("shot/secret") && printed.contains("shot/reused"), "{printed}");
+        assert_eq!(shell(here, "cat shot/*"), "own\npublic\n");
+        for command in [
+            "versions private/open",
+            "restore private/open",
+            "snapshot drop a .",
+            "snapshot take .",
+            "changes a a .",
+        ] {
+            let printed = shell_as(ARTIST, here, &format!("! larkfs {command}"));
+            assert!(
+                printed.contains("only root") || printed.contains("does not allow"),
+                "{command}: {printed}"
+            );
+        }
+    });
+}

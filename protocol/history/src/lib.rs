@@ -1,0 +1,29 @@
+//! Reading, comparing and restoring snapshots. See journal/snapshots.md.
+//!
+//! A snapshot never changes, so none of this needs a token, a lease or a client. A node answers only small, bounded
+//! [`Request`]s. All that grows with a user's data is built on those by [`History`], which can run in another process.
+//!
+//! | File | Mechanism |
+//! |---|---|
+//! | `questions` | what a manager answers about its shard's past |
+//! | `service` | a node's answers to requests |
+//! | `guest` | what a user who is not root may ask |
+//! | `history` | the requests as typed calls, without their bounds |
+//! | `versions` | finding a path in each snapshot |
+//! | `changes` | what differs between two snapshots |
+//! | `restore` | putting a file or a tree back |
+
+mod changes;
+mod guest;
+mod history;
+mod questions;
+mod restore;
+mod service;
+mod versions;
+
+pub use changes::{Change, ChangeKind};
+pub use history::{History, child_path, walk};
+pub use larkfs_shard::Version;
+pub use restore::{Mount, Outcome, Restore};
+pub use service::{Answer, Error, Overview, Pieces, Request, Result};
+pub use versions::{FileVersion, Trail};

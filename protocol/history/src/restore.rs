@@ -1,0 +1,238 @@
+//! Putting a file or a tree back as a snapshot has it. Names that are newer than the snapshot are left alone.
+//!
+//! A file that has been deleted, or replaced by another, is revived by its manager, and no bytes move. One that lives on
+//! with other contents or elsewhere is copied through the mount, so that its readers and writers notice as they always do.
+
+use std::collections::BTreeMap;
+use std::path::{Path, PathBuf};
+
+use futures::{StreamExt, TryStreamExt, stream};
+use larkfs_base::{Epoch, Ino};
+use larkfs_manager::{OldName, Revive};
+use larkfs_map::Catalog;
+use larkfs_meta::{Entry, Kind, Name, Refusal};
+use larkfs_shard::Version;
+
+use crate::history::unpack;
+use crate::{Error, History, Request, Result, Trail, child_path, walk};
+
+/// In one directory.
+const REVIVALS_AT_ONCE_MAX: usize = 8;
+
+/// What became of one name.
+#[derive(Debug, Clone, PartialEq)]
+pub enum Outcome {
+    Unchanged,
+    Revived,
+    Copied,
+    /// Only its attributes had to be put back.
+    Mended,
+    Failed(String),
+}
+
+/// The file system of today. Paths are from its root, and an error is for a user to read.
+#[expect(async_fn_in_trait, reason = "a restore stays on one thread")]
+pub trait Mount {
+    /// Gives a file the contents and attributes of `old`, after making it unless it `exists`.
+    async fn copy(&self, snapshot: Epoch, old: &Version, path: &Path, exists: bool) -> Result<(), String>;
+    async fn set_attributes(&self, old: &Version, path: &Path) -> Result<(), String>;
+    fn report(&self, path: &Path, outcome: Outcome);
+}
+
+pub struct Restore<'a, M> {
+    pub history: &'a History,
+    pub snapshot: Epoch,
+    pub mount: &'a M,
+}
+
+/// A directory of the snapshot, and the one of today that is to have its names.
+struct Pair {
+    old: Version,
+    present: Ino,
+    is_new: bool,
+    path: PathBuf,
+}
+
+/// One name, with what the snapshot has there and what is there today.
+struct Case {
+    name: Name,
+    old: Version,
+    present: Option<Version>,
+}
+
+#[derive(PartialEq)]
+enum Remedy {
+    None,
+    SetAttributes,
+    Overwrite,
+    Revive,
+}
+
+impl Case {
+    fn is_directory(&self) -> bool {
+        self.old.attr.kind == Kind::Directory
+    }
+
+    fn remedy(&self) -> Remedy {
+        let Some(mut present) = self.present.clone() else { return Remedy::Revive };
+        if self.is_directory() && present.attr.kind == Kind::Directory {
+            present.attr.mtime = self.old.attr.mtime;
+        } else if present.attr.ino != self.old.attr.ino {
+            return Remedy::Revive;
+        } else if !present.has_contents_of(&self.old) {
+            return Remedy::Overwrite;
+        }
+        if present.has_attributes_of(&self.old) { Remedy::None } else { Remedy::SetAttributes }
+    }
+}
+
+impl History {
+    /// The newest snapshot from which a restore of the path would change anything.
+    pub async fn newest_that_differs(&self, catalog: &Catalog, trail: &Trail) -> Result<Option<Epoch>> {
+        for &snapshot in catalog.snapshots.keys().rev() {
+            match self.differs(snapshot, trail).await {
+                Ok(false) | Err(Error::Dropped) => {}
+                differs => return differs.map(|_| Some(snapshot)),
+            }
+        }
+        Ok(None)
+    }
+
+    async fn differs(&self, snapshot: Epoch, trail: &Trail) -> Result<bool> {
+        let Some(top) = self.case_of(snapshot, trail).await? else { return Ok(false) };
+        // The walk stops at the first difference, as it would at an error.
+        let visit = async |case: Case| match &case.present {
+            _ if case.remedy() != Remedy::None => Err(None),
+            Some(present) if case.is_directory() => {
+                match self.cases_in(snapshot, case.old.attr.ino, Some(present.attr.ino)).await {
+                    Err(Error::Refused(Refusal::Denied)) => Ok(Vec::new()),
+                    cases => cases.map_err(Some),
+                }
+            }
+            _ => Ok(Vec::new()),
+        };
+        walk(vec![top], visit).await.map_or_else(|stop| stop.map_or(Ok(true), Err), |()| Ok(false))
+    }
+
+    async fn case_of(&self, snapshot: Epoch, trail: &Trail) -> Result<Option<Case>> {
+        let present = self.versions(Epoch::END, trail.target().map(|it| it.ino)).await?.into_values().next();
+        // The root is never revived, so any name will do for it.
+        let name = trail.names.last().cloned().map_or_else(|| Name::new(b"root"), Ok)?;
+        Ok(self.locate(snapshot, trail).await?.map(|old| Case { name, old, present }))
+    }
+
+    async fn cases_in(&self, snapshot: Epoch, old_dir: Ino, new_dir: Option<Ino>) -> Result<Vec<Case>> {
+        let entries = self.list(snapshot, old_dir).await?;
+        let today = match new_dir.filter(|_| !entries.is_empty()) {
+            Some(dir) => BTreeMap::from_iter(self.list(Epoch::END, dir).await?),
+            None => BTreeMap::new(),
+        };
+        let namesakes = Vec::from_iter(entries.iter().filter_map(|(name, _)| Some(today.get(name)?.ino)));
+        let (old, present) =
+            futures::try_join!(self.with_versions(snapshot, entries), self.versions(Epoch::END, namesakes))?;
+        let case = |(name, old)| {
+            let present = today.get(&name).and_then(|it| present.get(&it.ino)).cloned();
+            Case { name, old, present }
+        };
+        Ok(old.into_iter().map(case).collect())
+    }
+}
+
+impl<M: Mount> Restore<'_, M> {
+    /// Missing directories above the path are made again, with nothing else in them. A name that cannot be restored is
+    /// reported, and does not stop the others.
+    pub async fn run(&self, mut trail: Trail) -> Result<()> {
+        let path_of =
+            |names: &[Name]| names.iter().fold(PathBuf::new(), |path, name| child_path(&path, name));
+        let top = self.history.case_of(self.snapshot, &trail).await?.ok_or(Refusal::NotFound)?;
+        let depth = trail.names.len().saturating_sub(1);
+        while trail.entries.len() <= depth {
+            let missing = trail.prefix(trail.entries.len());
+            let case = self.history.case_of(self.snapshot, &missing).await?.ok_or(Refusal::NotFound)?;
+            let outcome = self.revive(trail.entries[trail.entries.len() - 1].ino, &[case]).await?.pop_first();
+            trail.entries.push(Entry { ino: outcome.ok_or(Refusal::Invalid)?.1?, kind: Kind::Directory });
+        }
+        let below = self
+            .treat(
+                trail.entries[depth].ino,
+                &path_of(&trail.names[..depth]),
+                vec![top],
+                trail.names.is_empty(),
+            )
+            .await?;
+        walk(below, async |pair: Pair| match self.fill(&pair).await {
+            Err(Error::Refused(refusal)) => {
+                self.mount.report(&pair.path, Outcome::Failed(refusal.to_string()));
+                Ok(Vec::new())
+            }
+            filled => filled,
+        })
+        .await
+    }
+
+    /// Returns the subdirectories.
+    async fn fill(&self, pair: &Pair) -> Result<Vec<Pair>> {
+        let cases = self
+            .history
+            .cases_in(self.snapshot, pair.old.attr.ino, (!pair.is_new).then_some(pair.present))
+            .await?;
+        let below = self.treat(pair.present, &pair.path, cases, false).await?;
+        if pair.is_new {
+            // It lacks only its time, which nobody but its owner may set.
+            let _ = self.mount.set_attributes(&pair.old, &pair.path).await;
+        }
+        Ok(below)
+    }
+
+    /// Treats names in `dir`, or with `is_root` the root itself. Returns the directories among them.
+    async fn treat(&self, dir: Ino, dir_path: &Path, cases: Vec<Case>, is_root: bool) -> Result<Vec<Pair>> {
+        let (gone, staying): (Vec<Case>, Vec<Case>) =
+            cases.into_iter().partition(|it| it.remedy() == Remedy::Revive);
+        let revivals = stream::iter(gone.chunks(Revive::NAMES_MAX)).map(|cases| self.revive(dir, cases));
+        let revived = revivals.buffer_unordered(REVIVALS_AT_ONCE_MAX).try_concat().await?;
+        let mut below = Vec::new();
+        for case in gone.into_iter().chain(staying) {
+            let path = if is_root { PathBuf::new() } else { child_path(dir_path, &case.name) };
+            let revived = revived.get(&case.name).copied().unwrap_or(Err(Refusal::Invalid));
+            let copy = async |exists| {
+                self.mount.copy(self.snapshot, &case.old, &path, exists).await.map(|()| Outcome::Copied)
+            };
+            let remedy = case.remedy();
+            let outcome = match (&remedy, revived) {
+                (Remedy::None, _) => Ok(Outcome::Unchanged),
+                (Remedy::SetAttributes, _) => {
+                    self.mount.set_attributes(&case.old, &path).await.map(|()| Outcome::Mended)
+                }
+                (Remedy::Overwrite, _) => copy(true).await,
+                (Remedy::Revive, Ok(_)) => Ok(Outcome::Revived),
+                (Remedy::Revive, Err(Refusal::Exists)) => copy(false).await,
+                (Remedy::Revive, Err(Refusal::IsDirectory | Refusal::Changed)) => {
+                    Err("something else has that name now: move it away first".into())
+                }
+                (Remedy::Revive, Err(Refusal::Stale)) => {
+                    Err("its snapshot or its directory has gone meanwhile".into())
+                }
+                (Remedy::Revive, Err(refusal)) => Err(refusal.to_string()),
+            };
+            self.mount.report(&path, outcome.unwrap_or_else(Outcome::Failed));
+            let is_new = remedy == Remedy::Revive;
+            let present = if is_new { revived.ok() } else { case.present.as_ref().map(|it| it.attr.ino) };
+            if let Some(present) = present.filter(|_| case.is_directory()) {
+                below.push(Pair { old: case.old, present, is_new, path });
+            }
+        }
+        Ok(below)
+    }
+
+    async fn revive(&self, dir: Ino, cases: &[Case]) -> Result<BTreeMap<Name, Result<Ino, Refusal>>> {
+        let entry = |it: &Version| Entry { ino: it.attr.ino, kind: it.attr.kind };
+        let name = |it: &Case| OldName {
+            name: it.name.clone(),
+            entry: entry(&it.old),
+            replaces: it.present.as_ref().map(entry),
+        };
+        let names = cases.iter().map(name).collect();
+        let revive = Revive { snapshot: self.snapshot, dir, names, caller: None, complaint: false };
+        Ok(unpack!(self.history.request(Request::Revive(revive)).await?, Revived).into_iter().collect())
+    }
+}

@@ -1,0 +1,98 @@
+//! Finding what a path of today led to in each snapshot.
+
+use larkfs_base::{Epoch, Ino};
+use larkfs_map::Catalog;
+use larkfs_meta::{Entry, Kind, Name, Refusal};
+use larkfs_shard::Version;
+
+use crate::history::gather;
+use crate::{Error, History, Result};
+
+/// A path from the root, as far as it exists today.
+#[derive(Debug, Clone)]
+pub struct Trail {
+    pub names: Vec<Name>,
+    /// The root, and then what each name leads to, until one is missing.
+    pub entries: Vec<Entry>,
+}
+
+impl Trail {
+    /// What the whole path leads to.
+    pub fn target(&self) -> Option<Entry> {
+        self.entries.get(self.names.len()).copied()
+    }
+
+    /// Of the first `len` names.
+    pub fn prefix(&self, len: usize) -> Trail {
+        Trail {
+            names: self.names[..len].to_vec(),
+            entries: self.entries.iter().copied().take(len + 1).collect(),
+        }
+    }
+}
+
+/// One version, and the run of snapshots that have it.
+#[derive(Debug, Clone)]
+pub struct FileVersion {
+    pub version: Version,
+    pub first: Epoch,
+    pub last: Epoch,
+}
+
+impl History {
+    pub async fn trail(&self, names: Vec<Name>) -> Result<Trail> {
+        let entries = self.follow(Epoch::END, Ino::ROOT, &names).await?;
+        Ok(Trail { names, entries })
+    }
+
+    /// Follows the path from the lowest of its directories that the snapshot has, since those may have been moved.
+    pub async fn locate(&self, snapshot: Epoch, trail: &Trail) -> Result<Option<Version>> {
+        for (depth, dir) in
+            trail.entries.iter().enumerate().rev().filter(|(_, it)| it.kind == Kind::Directory)
+        {
+            if self.version(snapshot, dir.ino).await?.is_some()
+                && let Some(found) = self
+                    .follow(snapshot, dir.ino, &trail.names[depth..])
+                    .await?
+                    .get(trail.names.len() - depth)
+            {
+                return self.version(snapshot, found.ino).await;
+            }
+        }
+        Ok(None)
+    }
+
+    /// Oldest first. A snapshot that is dropped meanwhile is left out, and so is one that a guest may not look into.
+    pub async fn distinct_versions(&self, catalog: &Catalog, trail: &Trail) -> Result<Vec<FileVersion>> {
+        let locate = async |&snapshot| match self.locate(snapshot, trail).await {
+            Err(Error::Dropped | Error::Refused(Refusal::Denied)) => Ok(Vec::new()),
+            found => Ok(Vec::from_iter(found?.map(|version| FileVersion {
+                version,
+                first: snapshot,
+                last: snapshot,
+            }))),
+        };
+        let mut versions = gather(catalog.snapshots.keys().map(locate)).await?;
+        versions.sort_by_key(|it| it.first);
+        versions.dedup_by(|next, run| {
+            let is_same = next.version.is_same_as(&run.version);
+            run.last = if is_same { next.last } else { run.last };
+            is_same
+        });
+        Ok(versions)
+    }
+
+    /// `dir`, and then what each name leads to, until one is missing.
+    async fn follow(&self, snapshot: Epoch, dir: Ino, names: &[Name]) -> Result<Vec<Entry>> {
+        let mut entries = vec![Entry { ino: dir, kind: Kind::Directory }];
+        for (depth, name) in names.iter().enumerate() {
+            match entries.get(depth) {
+                Some(&Entry { ino, kind: Kind::Directory }) => {
+                    entries.extend(self.lookup(snapshot, ino, name).await?)
+                }
+                _ => break,
+            }
+        }
+        Ok(entries)
+    }
+}

@@ -1,0 +1,135 @@
+//! A manager's part in snapshots. Nobody tells it of one, so an idle shard commits nothing until a snapshot is read.
+
+use std::collections::BTreeSet;
+use std::ops::Range;
+use std::rc::Rc;
+use std::time::Duration;
+
+use itertools::Itertools;
+use larkfs_base::{Epoch, Ino, PARITY_FRAGMENTS};
+use larkfs_map::{Catalog, HistorySpace, Retention, full_width};
+use larkfs_meta::Redirect;
+use larkfs_shard::{Past, State};
+
+use crate::Manager;
+
+const REPORT_PAUSE: Duration = Duration::from_millis(100);
+
+/// All of the catalog that trimming goes by.
+#[derive(PartialEq)]
+struct Outline {
+    latest: Epoch,
+    kept: BTreeSet<Epoch>,
+    pinned: BTreeSet<Epoch>,
+}
+
+impl Outline {
+    fn of(catalog: &Catalog) -> Outline {
+        let pinned = catalog.snapshots.iter().filter(|(_, it)| it.retention == Retention::Pinned);
+        let (kept, pinned) =
+            (catalog.snapshots.keys().copied().collect(), pinned.map(|(&it, _)| it).collect());
+        Outline { latest: catalog.head.latest, kept, pinned }
+    }
+
+    /// The epochs whose old records may be of no use now, or of another kind, after having been in line with `earlier`.
+    fn doubtful_since(&self, earlier: &Outline) -> Vec<Range<Epoch>> {
+        let above = |epoch: &Epoch| Epoch(epoch.0.saturating_add(1));
+        let until_next =
+            |from, among: &BTreeSet<Epoch>| from..*among.range(from..).next().unwrap_or(&Epoch::END);
+        let dropped = earlier.kept.difference(&self.kept).map(|&it| until_next(it, &self.kept));
+        let repinned = earlier.pinned.symmetric_difference(&self.pinned);
+        let repinned = repinned.map(|it| *it..until_next(above(it), &self.pinned).end);
+        let all = dropped.chain(repinned).chain([above(&earlier.latest)..Epoch::END]);
+        let join = |a: Range<Epoch>, b: Range<Epoch>| {
+            if b.start <= a.end { Ok(a.start..a.end.max(b.end)) } else { Err((a, b)) }
+        };
+        all.sorted_by_key(|it| it.start).coalesce(join).collect()
+    }
+}
+
+impl Manager {
+    /// Returns once the applied state has all that the snapshot holds. It never changes after that, so it may be read
+    /// with no token, and with no place on the roll.
+    pub async fn seal(&self, snapshot: Epoch) -> Result<(), Redirect> {
+        self.view.fetch_map_until(|map| map.catalog.head.latest >= snapshot).await;
+        if self.sealed.get() < snapshot {
+            self.record(|draft| draft.enter_epoch()).await?;
+            self.unblocked
+                .wait_until(|| self.prepared.borrow().values().all(|(it, _)| it.epoch >= snapshot))
+                .await;
+            self.sealed.update(|sealed| sealed.max(snapshot));
+        }
+        Ok(())
+    }
+
+    /// After [`seal`](Self::seal), this does the same for a file's extents.
+    pub async fn seal_contents(&self, ino: Ino) -> Result<(), Redirect> {
+        if self.applied(|state| state.has_pending(ino)).await {
+            self.merge_pending(ino).await?;
+            self.barrier().await?;
+        }
+        Ok(())
+    }
+
+    /// `None` if the snapshot has been dropped.
+    pub fn past<'a>(&self, state: State<'a>, snapshot: Epoch) -> Option<Past<'a>> {
+        state.at(snapshot).filter(|_| !self.view.map().catalog.is_dropped(snapshot))
+    }
+
+    /// What has been trimmed is remembered only for the term, so that a shard with nothing to trim commits nothing.
+    pub(crate) async fn trim_history(self: Rc<Self>) -> Result<(), Redirect> {
+        let outline = || Outline::of(&self.view.map().catalog);
+        self.view.map_changed().wait_until(|| outline().latest > Epoch::default()).await;
+        self.unblocked.wait_until(|| self.roll_called.get()).await;
+        let mut done = outline();
+        self.trim(Epoch::default()..Epoch::END).await?;
+        loop {
+            let next = self.view.map_changed().wait_for(|| Some(outline()).filter(|it| *it != done)).await;
+            for epochs in next.doubtful_since(&done) {
+                self.trim(epochs).await?;
+            }
+            done = next;
+        }
+    }
+
+    async fn trim(&self, epochs: Range<Epoch>) -> Result<(), Redirect> {
+        self.view.update_report(|report| report.history.shards_trimming += 1);
+        scopeguard::defer!(self.view.update_report(|report| report.history.shards_trimming -= 1));
+        let mut from = None;
+        loop {
+            let step = self.draft(self.host().wall_clock(), |draft| draft.trim(&epochs, from.as_ref()));
+            let (next, batch, effects) = step.await;
+            if !batch.is_empty() {
+                self.host().meters().add("manager_trim_steps", 1);
+                self.propose(batch, &effects).await?;
+            }
+            let Some(next) = next else { return Ok(()) };
+            from = Some(next);
+        }
+    }
+
+    pub(crate) async fn report_history(self: Rc<Self>) {
+        let replace = |old: HistorySpace, new: HistorySpace| {
+            self.view.update_report(|report| {
+                let all = &mut report.history;
+                all.scheduled_bytes = all.scheduled_bytes - old.scheduled_bytes + new.scheduled_bytes;
+                all.pinned_bytes = all.pinned_bytes - old.pinned_bytes + new.pinned_bytes;
+            })
+        };
+        let mut reported =
+            scopeguard::guard(HistorySpace::default(), |last| replace(last, HistorySpace::default()));
+        self.view.map_changed().wait_until(|| self.view.map().catalog.head.latest > Epoch::default()).await;
+        loop {
+            let changed = self.segments_changed.notified();
+            let held = self.applied(|state| state.held()).await;
+            // What a narrower stripe takes beyond this counts as garbage.
+            let width = full_width(&self.view.map()).max(1) as u64;
+            let [scheduled_bytes, pinned_bytes] = [held.scheduled_bytes, held.pinned_bytes]
+                .map(|it| it * (width + PARITY_FRAGMENTS as u64) / width);
+            let space = HistorySpace { scheduled_bytes, pinned_bytes, shards_trimming: 0 };
+            replace(std::mem::replace(&mut *reported, space), space);
+            changed.await;
+            self.host().sleep(REPORT_PAUSE).await;
+        }
+    }
+}

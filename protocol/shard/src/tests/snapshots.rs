@@ -1,0 +1,236 @@
+//! Snapshots of one shard against copies of it, through writes, moves, deletions, revivals and trimming.
+
+use larkfs_base::Epoch;
+use larkfs_map::{Catalog, Retention, Snapshot};
+use larkfs_meta::Extent;
+
+use super::*;
+
+/// For each byte, the write that made it and its offset in that write.
+type Contents = Vec<Option<(u64, u32)>>;
+type Tree = BTreeMap<Name, (Ino, Contents)>;
+
+#[derive(Default)]
+struct Rig {
+    shard: Shard,
+    catalog: Catalog,
+    /// What the shard goes by. It lags.
+    known: Catalog,
+    copies: BTreeMap<Epoch, Tree>,
+    /// The write that each byte of each segment comes from.
+    segments: Vec<Vec<(u64, u32)>>,
+}
+
+impl Rig {
+    fn change<T>(&mut self, plan: impl FnOnce(&mut Draft<'_>) -> T) -> T {
+        let mut draft = Draft::new(&self.shard, SHARD, NOW).in_epoch(self.catalog.head.latest, &self.known);
+        let planned = plan(&mut draft);
+        self.shard.apply(&draft.finish().0);
+        planned
+    }
+
+    fn state(&self) -> State<'_> {
+        State(&self.shard)
+    }
+
+    fn new_segment(&mut self, bytes: Vec<(u64, u32)>) -> Span {
+        self.segments.push(bytes);
+        segment(self.segments.len() as u64 - 1, self.segments[self.segments.len() - 1].len() as u32)
+    }
+
+    fn bytes_of(&self, span: Span) -> &[(u64, u32)] {
+        assert!(self.state().usage(span.segment.id).is_some(), "{span:?} is dead");
+        &self.segments[span.segment.id.counter as usize][span.offset as usize..][..span.len as usize]
+    }
+
+    fn contents(&self, size: u64, extents: Vec<Extent>) -> Contents {
+        let mut contents = vec![None; size as usize];
+        for Extent { offset, data } in extents {
+            let Data::Stored(span) = data else { unreachable!() };
+            for (at, &byte) in (offset as usize..).zip(self.bytes_of(span)) {
+                assert_eq!(contents[at].replace(byte), None, "extents overlap");
+            }
+        }
+        contents
+    }
+
+    fn names(&self) -> Vec<(Name, Entry)> {
+        self.state().entries(Ino::ROOT, None, usize::MAX).unwrap()
+    }
+
+    fn present(&self) -> Tree {
+        let read = |ino| self.state().view(ino, 0, 1 << 20).map(|it| self.contents(it.attr.size, it.extents));
+        self.names().into_iter().map(|(name, it)| (name, (it.ino, read(it.ino).unwrap()))).collect()
+    }
+
+    fn past(&self, snapshot: Epoch) -> Tree {
+        let past = self.state().at(snapshot).unwrap();
+        let read = |ino| {
+            let pages =
+                std::iter::successors(Some(past.extents(ino, 0)), |page| Some(past.extents(ino, page.next?)));
+            self.contents(past.attr(ino).unwrap().size, pages.flat_map(|page| page.items).collect())
+        };
+        let names = past.entries(Ino::ROOT, None).unwrap().items;
+        names.into_iter().map(|(name, it)| (name, (it.ino, read(it.ino)))).collect()
+    }
+
+    fn merge(&mut self) {
+        while let Some(ino) = self.state().next_with_pending(Ino::default()) {
+            self.change(|draft| draft.merge_some(ino));
+        }
+    }
+
+    fn trim(&mut self) {
+        let (all, mut from) = (Epoch::default()..Epoch::END, None);
+        while let Some(next) = self.change(|draft| draft.trim(&all, from.as_ref())) {
+            from = Some(next);
+        }
+    }
+
+    /// Also unlinks what had the name.
+    fn set_name(&mut self, name: &Name, set: Option<Ino>, step: Option<Step>) {
+        let (dir, expect) = (Ino::ROOT, self.state().entry(Ino::ROOT, name).unwrap());
+        let entry = Step::Entry {
+            dir,
+            name: name.clone(),
+            expect,
+            set: set.map(|ino| Entry { ino, kind: Kind::File }),
+        };
+        let steps =
+            Vec::from_iter([entry].into_iter().chain(expect.map(|it| Step::Unlink(it.ino))).chain(step));
+        self.change(|draft| draft.take_steps(&steps)).unwrap();
+    }
+
+    fn revive(&mut self, snapshot: Epoch, name: Name) {
+        let (ino, contents) = self.copies[&snapshot][&name].clone();
+        let old = self.state().at(snapshot).unwrap().version(ino).unwrap();
+        let mut steps =
+            std::iter::repeat_with(|| self.change(|draft| draft.exhume(snapshot, old.clone())).transpose());
+        // A long one is abandoned midway.
+        if let Some(Ok(Exhumed::Orphan { version })) = steps.by_ref().take(8).flatten().next() {
+            let link = Link { dir: Ino::ROOT, name: name.clone() };
+            self.set_name(&name, Some(ino), Some(Step::Revive { ino, version, link }));
+            assert!(self.present()[&name].1 == contents);
+        }
+    }
+
+    fn step(&mut self, random: &mut SmallRng) -> Option<()> {
+        use rand::seq::IteratorRandom;
+        let name = Name::new(&[random.random_range(b'a'..b'e')]).unwrap();
+        let file = self.state().entry(Ino::ROOT, &name).unwrap().map(|it| it.ino);
+        let snapshot = self.copies.keys().copied().choose(random);
+        match random.random_range(0..16) {
+            0 => {
+                let inode = NewInode {
+                    kind: Kind::File,
+                    mode: 0,
+                    umask: 0,
+                    uid: 0,
+                    gid: 0,
+                    rdev: 0,
+                    contents: Bytes::new(),
+                };
+                let add = Step::Add(self.state().newborn(Ino::ROOT, &inode).unwrap());
+                let made = self.change(|draft| draft.take_steps(&[add])).unwrap()?;
+                self.set_name(&name, Some(made.ino), None);
+            }
+            1 => self.set_name(&name, None, None),
+            2..6 => {
+                // Hundreds of small extents leave the next overwrite pending.
+                let (offset, len) = (random.random_range(0..500), random.random_range(1..1500));
+                let span = self.new_segment((0..len).map(|at| (self.segments.len() as u64, at)).collect());
+                let scattered =
+                    (0..len).step_by(2).map(|at| write(offset + u64::from(at), span.slice(at, 1)));
+                let writes =
+                    if random.random_ratio(1, 4) { scattered.collect() } else { vec![write(offset, span)] };
+                let file = file.filter(|&file| !self.state().has_pending(file))?;
+                self.change(|draft| draft.commit_writes(file, &writes, NOW)).unwrap();
+            }
+            6 => {
+                let set = SetAttr { size: Some(random.random_range(0..900)), ..SetAttr::default() };
+                let file = file.filter(|&file| !self.state().has_pending(file))?;
+                self.change(|draft| draft.set_attr(file, &set)).unwrap();
+            }
+            7 | 8 => {
+                let victim = Span::whole(
+                    self.state().usages(SegmentId::default(), usize::MAX).into_iter().choose(random)?.segment,
+                );
+                let skip = random.random_range(0..victim.len);
+                let from = victim.slice(skip, victim.len - skip);
+                let to = self.new_segment(self.bytes_of(from).to_vec());
+                self.change(|draft| draft.relocate(&[Move { from, to }])).unwrap();
+            }
+            9 => {
+                let orphan = self.state().orphans(Ino::default(), usize::MAX).into_iter().choose(random)?;
+                self.change(|draft| draft.reap(orphan, 300));
+            }
+            10 | 11 => {
+                let retention = if random.random() { Retention::Pinned } else { Retention::Undo };
+                self.catalog.head.latest.0 += random.random_range(1..4);
+                let epoch = self.catalog.head.latest;
+                self.catalog
+                    .snapshots
+                    .insert(epoch, Snapshot { name: String::new(), taken: NOW, retention, tag: 0 });
+                self.copies.insert(epoch, self.present());
+            }
+            12 => drop((self.catalog.snapshots.remove(&snapshot?), self.copies.remove(&snapshot?))),
+            13 => self.revive(snapshot?, self.copies[&snapshot?].keys().choose(random)?.clone()),
+            14 => {
+                self.known = self.catalog.clone();
+                random.random::<bool>().then(|| self.trim());
+            }
+            _ => random.random_ratio(1, 3).then(|| self.check())?,
+        }
+        Some(())
+    }
+
+    fn check(&mut self) {
+        self.merge();
+        for (&snapshot, copy) in &self.copies {
+            assert!(self.past(snapshot) == *copy, "{snapshot} has changed");
+        }
+    }
+
+    /// Keeps nothing that no snapshot needs, and counts what it keeps.
+    fn check_space(&mut self) {
+        self.known = self.catalog.clone();
+        while let Some(orphan) = self.state().orphans(Ino::default(), 1).pop() {
+            self.change(|draft| draft.reap(orphan, 300));
+        }
+        self.check();
+        self.trim();
+        let present = self.present();
+        let bytes_with = |is_counted: fn(Retention) -> bool| {
+            let counted =
+                self.copies.iter().filter(|(epoch, _)| is_counted(self.catalog.snapshots[epoch].retention));
+            let files = counted.map(|(_, tree)| tree).chain([&present]).flat_map(Tree::values);
+            std::collections::BTreeSet::from_iter(files.flat_map(|(_, contents)| contents.iter().flatten()))
+                .len() as u64
+        };
+        let (live, pinned, all) =
+            (bytes_with(|_| false), bytes_with(|it| it == Retention::Pinned), bytes_with(|_| true));
+        assert_eq!(self.state().held(), Held { scheduled_bytes: all - pinned, pinned_bytes: pinned - live });
+        let usages = self.state().usages(SegmentId::default(), usize::MAX);
+        assert_eq!(usages.iter().map(|it| u64::from(it.live_bytes)).sum::<u64>(), all);
+    }
+}
+
+#[test]
+fn snapshots_never_change_and_hold_just_the_bytes_that_they_see() {
+    for seed in 0..30 {
+        let (mut rig, random) =
+            (Rig { shard: Shard::new(), ..Rig::default() }, &mut SmallRng::seed_from_u64(seed));
+        (0..400).for_each(|_| _ = rig.step(random));
+        rig.check_space();
+        rig.check();
+
+        let (stale, dropped) = (rig.catalog.clone(), std::mem::take(&mut rig.copies));
+        rig.catalog.snapshots.clear();
+        rig.check_space();
+        assert!(!rig.shard.0.keys().any(|key| b"HD".contains(&key[0])), "old records are left");
+        // A new manager's catalog may be older than the last one's.
+        rig.known = stale;
+        (0..20).for_each(|_| _ = rig.step(random));
+        assert!(dropped.keys().all(|&snapshot| rig.state().at(snapshot).is_none()));
+    }
+}
