@@ -117,6 +117,12 @@ impl Kernel for Linux {
         })
     }
 
+    fn has_page(&self, vnode: Vnode, offset: u64) -> Finished<bool> {
+        self.run_on_open(vnode, async move |_, inode| {
+            inode.pages.get(offset / PAGE_BYTES).is_some_and(|page| page.is_filled.get())
+        })
+    }
+
     fn expire_names(&self, vnodes: Vec<Vnode>) -> Finished {
         self.run(ErrandId::OTHER, async move |thread| {
             vnodes.into_iter().for_each(|vnode| drop(thread.linux.open_by_handle(vnode)))

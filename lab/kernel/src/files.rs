@@ -131,6 +131,9 @@ impl File {
             return self.read_directly(offset, len).await;
         }
         let ((thread, inode, _), end, mut bytes) = (self.begin(), offset + len as u64, Vec::new());
+        if thread.linux.is_barred() {
+            thread.stat(inode, None).await?;
+        }
         for (index, part) in parts_of(offset..end) {
             let in_file = || inode.size().saturating_sub(index * PAGE_BYTES).clamp(part.start, part.end);
             if in_file() == part.start {

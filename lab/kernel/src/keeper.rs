@@ -1,27 +1,83 @@
 //! The keeper of a simulated mount.
+//!
+//! A real one acts while its node is paused. This one pauses with the node, so instead each thread lets it catch up
+//! before doing anything else. Its sweep takes no time.
+
+use std::cell::{Cell, RefCell};
+use std::collections::BTreeMap;
+use std::time::Duration;
 
 use larkfs_base::Instant;
-use larkfs_vfs::{Keeper, Note, NoteId};
+use larkfs_vfs::{Keeper, Kernel, Note, NoteId, SystemCall};
 
-/// It never acts, and so allows no timeouts.
-pub struct IdleKeeper;
+use crate::linux::Linux;
 
-impl Keeper for IdleKeeper {
-    fn set_deadline(&self, _: Instant) {}
+#[derive(Default)]
+pub(crate) struct KeeperState {
+    /// `None` during a lapse.
+    deadline: Cell<Option<Instant>>,
+    lapses: Cell<u64>,
+    recovered: Cell<u64>,
+    notes: RefCell<BTreeMap<NoteId, Note>>,
+}
+
+impl Linux {
+    /// Whether `sendfile` must pass its file's gate.
+    pub(crate) fn is_barred(&self) -> bool {
+        self.keeper.recovered.get() < self.lapses()
+    }
+
+    pub(crate) fn lapse_if_due(&self) {
+        if self.keeper.deadline.get().is_none_or(|deadline| self.host.now() < deadline) {
+            return;
+        }
+        self.keeper.deadline.set(None);
+        self.keeper.lapses.update(|lapses| lapses + 1);
+        let sweeper = self.thread(0, SystemCall::Other, None);
+        for note in self.keeper.notes.borrow().values() {
+            match note {
+                Note::Timed(vnode) => _ = self.expire(*vnode),
+                Note::Open(open) => _ = self.inode(open.vnode).inspect(|inode| sweeper.sweep(inode)),
+                _ => {}
+            }
+        }
+    }
+}
+
+impl Keeper for Linux {
+    fn set_deadline(&self, deadline: Instant) {
+        self.lapse_if_due();
+        self.keeper.deadline.update(|old| (old.is_some() || deadline > self.host.now()).then_some(deadline));
+    }
+
     fn lapses(&self) -> u64 {
-        0
+        self.lapse_if_due();
+        self.keeper.lapses.get()
     }
-    fn note_recovery(&self, _: u64) {}
-    fn sweep_time(&self, _: u64) -> std::time::Duration {
-        std::time::Duration::ZERO
+
+    fn sweep_time(&self, _: u64) -> Duration {
+        Duration::ZERO
     }
+
+    fn note_recovery(&self, lapses: u64) {
+        self.keeper.recovered.set(lapses);
+    }
+
     fn allows_timeouts(&self) -> bool {
-        false
+        true
     }
-    fn write(&self, _: &Note) -> Option<NoteId> {
-        Some(NoteId(0))
+
+    fn write(&self, note: &Note) -> Option<NoteId> {
+        let mut notes = self.keeper.notes.borrow_mut();
+        let id = NoteId(notes.last_key_value().map_or(0, |(last, _)| last.0 + 1));
+        notes.insert(id, note.clone());
+        Some(id)
     }
-    fn erase(&self, _: NoteId) {}
+
+    fn erase(&self, note: NoteId) {
+        self.keeper.notes.borrow_mut().remove(&note);
+    }
+
     fn inherited(&self) -> Option<Vec<(NoteId, Note)>> {
         None
     }

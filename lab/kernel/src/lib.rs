@@ -12,6 +12,7 @@
 //! | `names` | Cached names, and walks along a path. |
 //! | `programs`, `files` | System calls on paths, and on descriptors and mappings. |
 //! | `errands` | The node's own notices and calls. |
+//! | `keeper` | Lapses. |
 
 mod errands;
 mod files;

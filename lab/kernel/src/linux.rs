@@ -12,6 +12,7 @@ use larkfs_node::{Config, Node, StartError};
 use larkfs_vfs::{ErrandId, Origin, SystemCall, Vfs, Vnode};
 
 use crate::inodes::{Inode, RwLock};
+use crate::keeper::KeeperState;
 
 /// One step in so many is preempted.
 const STEPS_PER_STALL: u32 = 16;
@@ -39,6 +40,7 @@ pub struct Linux {
     /// Each `FORGET` that has yet to be sent.
     pub(crate) forgets: Rc<RefCell<Vec<(Vnode, u64)>>>,
     pub(crate) system_calls: RefCell<BTreeMap<u32, SystemCall>>,
+    pub(crate) keeper: KeeperState,
     vfs: OnceCell<Weak<Vfs>>,
     this: Weak<Linux>,
     random: RefCell<fastrand::Rng>,
@@ -63,6 +65,7 @@ impl Linux {
             rename_lock: RwLock::default(),
             forgets,
             system_calls: RefCell::default(),
+            keeper: KeeperState::default(),
             vfs: OnceCell::new(),
             this: this.clone(),
             random: fastrand::Rng::with_seed(settings.seed).into(),
@@ -71,7 +74,7 @@ impl Linux {
         });
         linux.inodes.borrow_mut().insert(Vnode::ROOT, Rc::downgrade(&linux.root));
         let node = Node::start_fs(rpc, config, |view, log, cache| {
-            let vfs = Vfs::start(view, linux.clone(), Rc::new(crate::keeper::IdleKeeper), |kernel| {
+            let vfs = Vfs::start(view, linux.clone(), linux.clone(), |kernel| {
                 Client::start(view, log, cache, kernel)
             });
             linux.vfs.get_or_init(|| Rc::downgrade(&vfs));
@@ -102,6 +105,7 @@ impl Linux {
     }
 
     pub(crate) fn thread(&self, uid: u32, call: SystemCall, errand: Option<ErrandId>) -> Thread {
+        self.lapse_if_due();
         self.last_thread.update(|last| last + 1);
         let origin = Origin { uid, gid: uid, thread: self.last_thread.get(), errand };
         self.system_calls.borrow_mut().insert(origin.thread, call);
@@ -122,6 +126,7 @@ impl Thread {
             let share = random.borrow_mut().f64().powi(8);
             host.sleep(settings.stall_max.mul_f64(share)).await;
         }
+        self.linux.lapse_if_due();
     }
 
     /// Sends a request, and takes its answer in.

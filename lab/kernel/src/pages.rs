@@ -10,7 +10,7 @@ use std::rc::{Rc, Weak};
 
 use larkfs_base::Bytes;
 use larkfs_host::{Permit, Signal};
-use larkfs_vfs::{Error, Fh, ReadInto, Result};
+use larkfs_vfs::{Error, Fh, Keeper, Kernel, ReadInto, Result};
 
 use crate::files::Opened;
 use crate::inodes::{Inode, RwLock};
@@ -170,9 +170,10 @@ impl Thread {
         let (inode, offset, len) = (&file.inode, first * PAGE_BYTES, pages.len() * ZEROES.len());
         let asked_at = self.linux.attr_version.get();
         let read = self.ask(async |vfs, origin| {
-            vfs.read(origin, inode.vnode, file.reply.fh, offset, len, ReadInto::Pages).await
+            let bytes = vfs.read(origin, inode.vnode, file.reply.fh, offset, len, ReadInto::Pages).await?;
+            Ok::<_, Error>((bytes.to_bytes(), self.linux.lapses()))
         });
-        let mut bytes = read.await?.to_bytes();
+        let (mut bytes, lapses) = read.await?;
         // A short answer is taken for the end of the file.
         let end = offset + bytes.len() as u64;
         if bytes.len() < len
@@ -189,6 +190,11 @@ impl Thread {
             page.bytes.replace(if padding.is_empty() { part } else { [&part, padding].concat().into() });
             page.is_filled.set(true);
         }
+        // A sweep has been waiting for these pages.
+        if self.linux.lapses() != lapses {
+            let filled = first..first + pages.len() as u64;
+            inode.pages.pages.borrow_mut().retain(|index, _| !filled.contains(index));
+        }
         Ok(())
     }
 
@@ -197,10 +203,20 @@ impl Thread {
         let mut rest = indices(&bytes);
         inode.pages.pages.borrow().range(rest.clone()).for_each(|(_, page)| page.is_mapped.set(false));
         while let Some((index, locked)) = inode.pages.lock_next(&mut rest).await {
-            self.write_page(inode, index, &locked);
+            self.write_page(inode, index, &locked.0);
             locked.0.written().await;
             inode.pages.pages.borrow_mut().remove(&index);
         }
+    }
+
+    /// Takes every page that has been filled out of use, at once.
+    pub fn sweep(&self, inode: &Rc<Inode>) {
+        self.linux.expire(inode.vnode);
+        inode.pages.pages.borrow_mut().retain(|&index, page| {
+            page.is_mapped.set(false);
+            self.write_page(inode, index, page);
+            !page.is_filled.replace(false) || page.is_being_written.get()
+        });
     }
 
     /// Removes the pages past the end, with their stores, and clears the rest of the last one.
@@ -249,7 +265,7 @@ impl Thread {
         for (index, page) in &due {
             let locked = page.lock().await;
             if inode.pages.has(*index, page) {
-                self.write_page(inode, *index, &locked);
+                self.write_page(inode, *index, &locked.0);
             }
         }
         async {
@@ -259,7 +275,7 @@ impl Thread {
         }
     }
 
-    fn write_page(&self, inode: &Rc<Inode>, index: u64, Locked(page): &Locked) {
+    fn write_page(&self, inode: &Rc<Inode>, index: u64, page: &Rc<Page>) {
         if !page.is_dirty.replace(false) {
             return;
         }

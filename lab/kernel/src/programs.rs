@@ -99,7 +99,10 @@ impl Program {
     }
 
     pub async fn stat(&self, path: &str) -> Result<Attr> {
-        self.on_inode(path, async |thread, inode| thread.stat(&inode, None).await).await
+        self.call(SystemCall::Stat, async |thread, trust| {
+            thread.stat(&thread.walk(self.start(), &names_in(path)?, trust).await?, None).await
+        })
+        .await
     }
 
     pub async fn set_attr(&self, path: &str, change: AttrChange) -> Result<()> {
@@ -220,7 +223,7 @@ impl Program {
                 false => vfs.unlink(origin, dir.vnode, name.as_bytes()).await,
             });
             removed.await.inspect_err(|&error| drop_if_doubtful(&dentry, error))?;
-            dir.is_partly_expired.set(true);
+            dir.valid_until.take();
             self.note_removed(&dentry);
             Ok(())
         })
@@ -275,7 +278,8 @@ impl Program {
             renamed.inspect_err(|&error| {
                 [&source, &target].into_iter().for_each(|it| drop_if_doubtful(it, error))
             })?;
-            [&dir, &new_dir, &moved].iter().for_each(|inode| inode.is_partly_expired.set(true));
+            [&dir, &new_dir].iter().for_each(|dir| dir.valid_until.set(Instant::default()));
+            moved.is_partly_expired.set(true);
             match mode {
                 RenameMode::Exchange => target.move_to(&dir, &name),
                 _ => self.note_removed(&target),
@@ -325,7 +329,7 @@ async fn make_name(
 
 async fn add_made(thread: &Thread, dir: &Rc<Inode>, name: &Name, entry: EntryReply) -> Result<Rc<Inode>> {
     let inode = thread.take_entry(entry, None).await;
-    dir.is_partly_expired.set(true);
+    dir.valid_until.take();
     thread.linux.add_name(dir, name, Some(inode), entry.timeout)?.found()
 }
 

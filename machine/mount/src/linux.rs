@@ -57,13 +57,19 @@ impl Linux {
     }
 
     /// Before Linux 5.16 a `close` waits for the inode's lock, so that is left to an errand of its own.
-    fn with_file(&self, vnode: Vnode, call: impl FnOnce(&OwnedFd) + Send + 'static) -> Finished {
+    fn with_file<T: Default + Send + 'static>(
+        &self,
+        vnode: Vnode,
+        call: impl FnOnce(&OwnedFd) -> T + Send + 'static,
+    ) -> Finished<T> {
         let errands = self.errands.clone();
         self.errands.run(ErrandId::OTHER, move |_| {
-            if let Ok(file) = caches::open(vnode, OFlags::RDONLY | OFlags::NONBLOCK) {
-                call(&file);
-                drop(errands.run(ErrandId::OTHER, |_| drop(file)));
-            }
+            let Ok(file) = caches::open(vnode, OFlags::RDONLY | OFlags::NONBLOCK) else {
+                return T::default();
+            };
+            let result = call(&file);
+            drop(errands.run(ErrandId::OTHER, |_| drop(file)));
+            result
         })
     }
 }
@@ -86,7 +92,11 @@ impl Kernel for Linux {
     }
 
     fn evict(&self, vnode: Vnode, offset: u64) -> Finished<bool> {
-        self.errands.run(ErrandId::OTHER, move |_| caches::evict(vnode, offset).unwrap_or(false))
+        self.with_file(vnode, move |file| caches::evict(file.as_fd(), offset).unwrap_or(false))
+    }
+
+    fn has_page(&self, vnode: Vnode, offset: u64) -> Finished<bool> {
+        self.with_file(vnode, move |file| caches::has_page(file.as_fd(), offset).unwrap_or(false))
     }
 
     fn expire_names(&self, vnodes: Vec<Vnode>) -> Finished {

@@ -140,8 +140,14 @@ impl Client {
         self.parts.metadata.lookup(dir, name).await
     }
 
+    /// The times and size of a directory that other nodes keep changing may be up to a second old.
     pub async fn getattr(&self, ino: Ino) -> Result<Attr> {
         self.parts.metadata.getattr(ino).await
+    }
+
+    /// Asks the directory's manager, so its times are those of its last change.
+    pub async fn getattr_afresh(&self, dir: Ino) -> Result<Attr> {
+        self.parts.metadata.getattr_afresh(dir).await
     }
 
     /// Waits for the kernel to drop a file's old pages.

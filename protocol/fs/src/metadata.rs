@@ -75,6 +75,14 @@ impl Metadata {
         }
     }
 
+    pub async fn getattr_afresh(&self, dir: Ino) -> Result<Attr> {
+        if !self.is_founded().await {
+            return self.getattr(dir).await;
+        }
+        Ok(inode_in(self.session.ask(Query::Inode { ino: dir, from: 0, purpose: Purpose::Look }).await, dir)?
+            .attr)
+    }
+
     fn counting_writes(&self, file: &File, mut attr: Attr) -> Attr {
         let host = self.session.host();
         file.buffer.borrow().count_into(&mut attr, host.wall_clock(), host.now());

@@ -2,7 +2,8 @@
 //!
 //! Every change of a name changes its directory's times, and so must first recall [`Token::Times`] from all other nodes.
 //! In a directory that one node reads while another keeps changing it, that would slow every change. So after one such
-//! recall the token is withheld, and readers instead ask again whenever their copy has become too old.
+//! recall the token is withheld, and readers ask whenever they need the times. One that asks far more often than the
+//! directory changes gets the token all the same.
 //!
 //! This is only a policy. Granting or withholding the token is always safe.
 //!
@@ -15,6 +16,9 @@ use larkfs_base::{Ino, Instant, NodeId};
 
 /// A node gets the token again once no other node has changed the directory for this long.
 const QUIET_TIME: Duration = Duration::from_secs(30);
+/// A node that asks this often between two changes, with no pause of [`BURST_PAUSE_MAX`], costs more than its recall would.
+const REFUSALS_MAX: u32 = 16;
+const BURST_PAUSE_MAX: Duration = Duration::from_millis(100);
 /// For one shard. Changes in any further directories pay for their recalls.
 const DIRECTORIES_MAX: usize = 4096;
 
@@ -31,6 +35,8 @@ struct Changes {
     last_changer: Option<NodeId>,
     busy_until: Instant,
     busy_for_last_changer_until: Instant,
+    /// Since the last change: how many each node has had in its latest burst, and when the last was.
+    refusals: BTreeMap<NodeId, (u32, Instant)>,
 }
 
 impl BusyDirectories {
@@ -46,13 +52,28 @@ impl BusyDirectories {
                 changes.busy_for_last_changer_until = changes.busy_until;
             }
             changes.busy_until = busy_until;
+            changes.refusals.clear();
         } else if must_recall && has_room {
-            let changes = Changes { last_changer: changer, busy_until, busy_for_last_changer_until: now };
+            let changes = Changes {
+                last_changer: changer,
+                busy_until,
+                busy_for_last_changer_until: now,
+                refusals: BTreeMap::new(),
+            };
             self.directories.insert(dir, changes);
         }
     }
 
-    pub fn is_busy_for(&self, dir: Ino, node: NodeId, now: Instant) -> bool {
+    pub fn refuses(&mut self, dir: Ino, node: NodeId, now: Instant) -> bool {
+        let is_busy = self.is_busy_for(dir, node, now);
+        self.directories.get_mut(&dir).filter(|_| is_busy).is_some_and(|changes| {
+            let (count, last) = changes.refusals.entry(node).or_default();
+            (*count, *last) = (if now - *last > BURST_PAUSE_MAX { 1 } else { *count + 1 }, now);
+            *count <= REFUSALS_MAX
+        })
+    }
+
+    fn is_busy_for(&self, dir: Ino, node: NodeId, now: Instant) -> bool {
         self.directories.get(&dir).is_some_and(|changes| match changes.last_changer == Some(node) {
             true => now < changes.busy_for_last_changer_until,
             false => now < changes.busy_until,

@@ -23,7 +23,6 @@ use crate::vnodes::Role;
 /// The kernel checks who may write only in these.
 const XATTR_NAMESPACES: [&str; 4] = ["user.", "trusted.", "security.", ACLS];
 const ACLS: &str = "system.posix_acl_";
-const RETRY_PAUSE: Duration = Duration::from_millis(1);
 
 impl Vfs {
     /// `read` and `lseek` name their handle.
@@ -35,7 +34,11 @@ impl Vfs {
             });
         }
         let mut attr = self.present_attr(vnode).await?;
+        fh.and_then(|_| self.pages.of(vnode)).inspect(|pages| pages.padding.note_reader(origin.thread));
         if attr.kind == Kind::Directory {
+            if !self.client.is_exact(&attr) {
+                attr = Box::pin(self.with_times_for(origin, attr)).await?;
+            }
             self.follow_if_moved(vnode, &attr);
         }
         if !self.is_ready(vnode, &attr) {
@@ -48,6 +51,15 @@ impl Vfs {
             && self.is_ready(vnode, &attr)
             && self.client.is_exact(&attr);
         Ok(AttrReply { attr, timeout: if may_keep { self.gates.open(vnode) } else { Duration::ZERO } })
+    }
+
+    /// No token covers the times of a directory that others keep changing. Every walk through it sends a `GETATTR`, but
+    /// only a `stat` is worth a call to its manager.
+    async fn with_times_for(&self, origin: Origin, dir: Attr) -> Result<Attr> {
+        match self.kernel.system_call(origin).await {
+            SystemCall::Stat | SystemCall::Unknown => Ok(self.client.getattr_afresh(dir.ino).await?),
+            _ => Ok(dir),
+        }
     }
 
     async fn present_attr(&self, vnode: Vnode) -> Result<Attr> {
@@ -67,8 +79,8 @@ impl Vfs {
             }
     }
 
-    async fn make_ready(&self, vnode: Vnode, mut attr: Attr, fh: Option<Fh>) -> Result<Attr> {
-        let (Some(fh), Some(pages)) = (fh, self.pages.of(vnode)) else {
+    async fn make_ready(&self, vnode: Vnode, attr: Attr, fh: Option<Fh>) -> Result<Attr> {
+        let Some(pages) = fh.and_then(|_| self.pages.of(vnode)) else {
             self.settle(vnode, &attr).await;
             // The caller may have a lock that the move needs.
             let _ = self.host.timeout(PATIENCE, self.moves.followed(vnode)).await;
@@ -77,12 +89,7 @@ impl Vfs {
         };
         // This caller goes on by the kernel's size and pages, whatever it is answered.
         pages.swept().await;
-        while !self.settle(vnode, &attr).await {
-            self.host.sleep(RETRY_PAUSE).await;
-            self.client.acquire_map(self.handles.resolve(fh).await?).await?;
-            attr = self.present_attr(vnode).await?;
-        }
-        Ok(attr)
+        self.settle_fully(vnode, attr).await
     }
 
     async fn attr_for(&self, errand: Errand, vnode: Vnode) -> Result<Attr> {
@@ -100,10 +107,10 @@ impl Vfs {
 
     pub async fn setattr(&self, origin: Origin, vnode: Vnode, change: AttrChange) -> Result<AttrReply> {
         // This caller has the inode's lock.
-        self.vnodes.with(vnode, |known| known.is_imposed = false);
+        self.vnodes.with(vnode, |known| known.imposed_on = None);
         match self.errands.of(origin) {
             None => {}
-            Some(Errand::ShowTimes) => return self.present_times(vnode),
+            Some(Errand::ShowTimes) => return self.present_times(origin, vnode),
             Some(_) => return Err(Error::TryAgain),
         }
         let set = self.change_of(origin, vnode, change).await?;
@@ -119,7 +126,7 @@ impl Vfs {
         }
         .await;
         ScopeGuard::into_inner(unanswered);
-        Ok(self.impose(vnode, changed?))
+        Ok(self.impose(origin, vnode, changed?))
     }
 
     async fn change_of(&self, origin: Origin, vnode: Vnode, change: AttrChange) -> Result<SetAttr> {

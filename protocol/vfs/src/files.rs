@@ -22,7 +22,7 @@ impl Vfs {
         let fh = scopeguard::guard(self.add_handle(origin, vnode, flags, handle), |fh| self.release(fh));
         let attr = self.client.peek(vnode.ino()).await?;
         self.prepare_pages(vnode, &attr, flags).await?;
-        Ok(self.open_reply(ScopeGuard::into_inner(fh), handle, flags))
+        Ok(self.open_reply(vnode, ScopeGuard::into_inner(fh), handle, flags))
     }
 
     pub async fn create(
@@ -51,7 +51,7 @@ impl Vfs {
         let fh =
             scopeguard::guard(self.add_handle(origin, entry.vnode, flags, handle), |fh| self.release(fh));
         self.prepare_pages(entry.vnode, &entry.attr.attr, flags).await?;
-        Ok((entry, self.open_reply(ScopeGuard::into_inner(fh), handle, flags)))
+        Ok((entry, self.open_reply(entry.vnode, ScopeGuard::into_inner(fh), handle, flags)))
     }
 
     /// Opens a file that another machine has made since the kernel looked. `ESTALE` would have the kernel look again, but
@@ -92,9 +92,10 @@ impl Vfs {
 
     fn add_handle(&self, origin: Origin, vnode: Vnode, flags: OpenFlags, handle: Handle) -> Fh {
         let was_closed = self.pages.of(vnode).is_none();
-        let (pages, fh) =
-            (self.pages.add_handle(vnode), self.handles.add(handle, vnode, false, flags, origin.uid));
+        let fh = self.handles.add(handle, vnode, false, flags, origin.uid);
+        let pages = self.pages.add_handle(vnode, fh);
         self.executables.add(vnode, fh, flags);
+        pages.padding.note_reader(origin.thread);
         // No token covers the pages of a closed file, so they are kept only if it is known not to have changed.
         let present = self.client.cached_attr(vnode.ino()).filter(|_| self.client.holds_map(vnode.ino()));
         let are_stale = self.vnodes.with(vnode, |known| {
@@ -108,6 +109,7 @@ impl Vfs {
             self.host.spawn(pages.sweep(WHOLE_FILE));
         } else if was_closed && self.vnodes.with(vnode, |known| known.contents != Contents::Nothing) {
             pages.note_present(&WHOLE_FILE);
+            present.inspect(|attr| pages.padding.note_kept(attr.size));
         }
         if flags.access == AccessMode::ReadWrite {
             pages.writing.stores.add_mapper(fh, false);
@@ -122,13 +124,13 @@ impl Vfs {
         // The keeper has been told of the handle, so a later lapse will not miss it.
         self.lapses.in_time().await;
         pages.swept().await;
-        if !self.is_settled(vnode, attr) {
-            Box::pin(self.settle(vnode, attr)).await;
+        if !self.is_settled(vnode, attr)
+            && !Box::pin(self.settle(vnode, attr)).await
+            && flags.access != AccessMode::ReadOnly
+        {
+            Box::pin(self.settle_fully(vnode, *attr)).await?;
         }
         self.vnodes.with(vnode, |known| {
-            if known.contents != Contents::Nothing {
-                pages.note_padding(attr.size);
-            }
             if flags.access != AccessMode::ReadOnly {
                 known.contents = Contents::Unknown;
             }
@@ -136,15 +138,25 @@ impl Vfs {
         })
     }
 
-    fn open_reply(&self, fh: Fh, handle: Handle, flags: OpenFlags) -> OpenReply {
+    fn open_reply(&self, vnode: Vnode, fh: Fh, handle: Handle, flags: OpenFlags) -> OpenReply {
+        let pages = self.pages.of(vnode).expect("it has a handle");
         let direct_io = match flags.access {
-            AccessMode::WriteOnly => true,
+            // A direct write would take the last page from a reader here, and each growth would have to wait for that.
+            AccessMode::WriteOnly => !pages.padding.has_cached_handle(),
             AccessMode::ReadWrite => false,
             // Such a reader recalls no writer, and meets no padding.
             AccessMode::ReadOnly => {
-                !flags.exec && self.kernel.abilities().maps_direct_files && self.client.is_busy(handle)
+                let is_written_directly =
+                    || !pages.padding.has_cached_handle() && self.client.is_open_for_writing(vnode.ino());
+                !flags.exec
+                    && self.kernel.abilities().maps_direct_files
+                    && (self.client.is_busy(handle) || is_written_directly())
             }
         };
+        match direct_io {
+            true => pages.note_direct_handle(),
+            false => pages.padding.note_cached_handle(),
+        }
         OpenReply { fh, direct_io, keep_cache: true, no_flush: false }
     }
 
@@ -185,7 +197,7 @@ impl Vfs {
         }
         self.remove_mapper(&pages, fh);
         self.handles.remove(fh);
-        self.pages.remove_handle(pages.vnode());
+        self.pages.remove_handle(pages.vnode(), fh);
         if self.pages.of(pages.vnode()).is_none() {
             self.ranks.borrow_mut().remove(pages.vnode());
         }

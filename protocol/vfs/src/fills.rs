@@ -35,13 +35,18 @@ impl Vfs {
             request.end_serving();
             self.lapses.in_time().await;
             pages.writing.stores.taken().await;
-            pages.swept().await;
-            self.client.acquire_map(handle).await?;
+            if !pages.is_kept_serving() {
+                pages.swept().await;
+                self.client.acquire_map(handle).await?;
+            }
             if !request.begin_serving(PATIENCE * (1 << DOUBLINGS_MAX.min(times_overtaken))) {
                 continue;
             }
             let lapses = self.lapses.count();
-            let bytes = self.client.fill_pages(handle, offset, len).await?;
+            let bytes = match self.client.holds_map(vnode.ino()) {
+                true => self.client.fill_pages(handle, offset, len).await?,
+                false => Box::pin(self.client.read_pages(handle, offset, len)).await?,
+            };
             let (attr, end) = (self.client.peek(vnode.ino()).await?, offset + bytes.len() as u64);
             if !self.settle(vnode, &attr).await {
                 let ends_early = end < asked.end && *self.kernel_sizes(vnode).end() > end;
@@ -53,10 +58,16 @@ impl Vfs {
                     self.host.meters().add("mount_fills_refused", 1);
                     return Err(Error::Interrupted);
                 } else if ends_early {
-                    unsettled_tries += 1;
+                    unsettled_tries = if pages.is_changing() { 1 } else { unsettled_tries + 1 };
                     self.host.sleep(STUCK_AFTER * unsettled_tries / 10).await;
                     continue;
                 }
+            }
+            // A reader that waits for a later page would hold the padded one for as long.
+            let is_last = || !pages.has_request_from(asked.end) || bytes.is_empty();
+            if end < asked.end && !(is_last() && self.has_shrunk(vnode).await) {
+                self.host.sleep(STUCK_AFTER / 10).await;
+                continue;
             }
             if self.vnodes.with(vnode, |known| known.role == Role::Retired) {
                 return Err(Error::Unusable);

@@ -30,6 +30,7 @@ pub struct KernelCopy {
 pub enum SystemCall {
     Rename,
     Chown,
+    Stat,
     /// `pwritev2` with `RWF_APPEND`.
     Append,
     /// `pwritev2` with `RWF_NOAPPEND`.
@@ -77,6 +78,9 @@ pub trait Kernel {
     /// Opens the file, for `POSIX_FADV_DONTNEED` from the page at `offset` on. That waits for no page, and removes only
     /// those that nobody holds or maps. Returns whether that page is absent, or has yet to be filled.
     fn evict(&self, vnode: Vnode, offset: u64) -> Finished<bool>;
+
+    /// Opens the file, for `mincore`. Returns whether the page at `offset` is there and has been filled.
+    fn has_page(&self, vnode: Vnode, offset: u64) -> Finished<bool>;
 
     /// `open_by_handle_at` with `O_PATH`, for each vnode. That ends the timeout of the name that the kernel has most
     /// lately added for it. It sends no request, and takes no lock.

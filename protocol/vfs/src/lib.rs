@@ -14,7 +14,7 @@
 //! | `handles`, `executables` | Open files and directories. |
 //! | `vnodes`, `errands` | What the kernel has been told, and what the node's own calls on the mount are for. |
 //! | `gates`, `settling` | Timeouts of attributes; making the kernel's sizes and rights true. |
-//! | `pages`, `fills` | Dropping pages, and filling them. |
+//! | `pages`, `fills`, `padding` | Dropping pages, filling them, and hiding the zeroes in the last one. |
 //! | `loans`, `moves`, `renames` | Timeouts of names; directories that move; races with other machines' renames. |
 //! | `rights` | On whose behalf a change is made. |
 //! | `recalls`, `upkeep` | What happens when a token goes, and from time to time. |
@@ -38,6 +38,7 @@ mod locks;
 mod moves;
 mod names;
 mod notes;
+mod padding;
 mod pages;
 mod recalls;
 mod recovery;

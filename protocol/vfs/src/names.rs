@@ -180,7 +180,7 @@ impl Vfs {
         }
         let vnode = self.give(origin, place, &attr, Role::Current)?;
         if known.is_some() {
-            self.impose(vnode, attr);
+            self.impose(origin, vnode, attr);
         } else {
             self.show(vnode, &attr);
         }

@@ -5,7 +5,7 @@
 //! until it has ended.
 
 use std::cell::{Cell, RefCell};
-use std::collections::{BTreeMap, VecDeque};
+use std::collections::{BTreeMap, BTreeSet};
 use std::future::poll_fn;
 use std::ops::Range;
 use std::rc::Rc;
@@ -17,32 +17,30 @@ use futures::future::select;
 use larkfs_base::{Ino, Instant};
 use larkfs_host::{Host, Signal};
 
-use crate::ids::Vnode;
+use crate::ids::{Fh, Vnode};
 use crate::kernel::{Finished, Kernel};
+use crate::padding::Padding;
+use crate::settling::PATIENCE;
 use crate::writes::Writing;
 
 pub(crate) const PAGE_BYTES: u64 = 4096;
 pub(crate) const WHOLE_FILE: Range<u64> = 0..u64::MAX;
 /// A thread that others have waited for so long is taken to be stuck, or to lack a core.
 pub(crate) const STUCK_AFTER: Duration = Duration::from_millis(20);
-/// How long a reader is given to finish with a padded page that was taken from it.
-const GRACE: Duration = Duration::from_millis(100);
-const FILLERS_MAX: usize = 64;
+const READING_PAUSE_MAX: Duration = Duration::from_secs(2);
 
 /// The pages of one open vnode.
 pub(crate) struct FilePages {
     host: Host,
     kernel: Rc<dyn Kernel>,
     vnode: Vnode,
-    handles: Cell<usize>,
+    handles: RefCell<BTreeSet<Fh>>,
+    /// Whether a request that has the inode's lock, and may change the size, is unanswered.
+    is_changing: Cell<bool>,
     locked: RefCell<Vec<Rc<Request>>>,
     sweeps: Cell<usize>,
-    /// Where a short fill has left zeroes.
-    padded_at: Cell<Option<u64>>,
-    /// Until then a reader may hold such a page, and would take the zeroes for data if the size rose.
-    padding_held_until: Cell<Instant>,
-    /// The latest callers of one-page fills. Such a page stays locked until its caller runs.
-    fillers: RefCell<VecDeque<u32>>,
+    filled_at: Cell<Option<Instant>>,
+    pub padding: Padding,
     extent: RefCell<Extent>,
     changed: Signal,
     pub writing: Writing,
@@ -52,8 +50,11 @@ pub(crate) struct FilePages {
 #[derive(Default)]
 struct Extent {
     present: Range<u64>,
+    /// Since the last sweep of all of it.
+    filled: Range<u64>,
     has_had_pages: bool,
     has_been_written: bool,
+    has_direct_handle: bool,
     /// Whether any page has been dropped since the last cached write, and what has been filled after that.
     refilled: Option<Range<u64>>,
     /// The page in which an unanswered cached write ends. That keeps it locked, but only if it has yet to be filled.
@@ -83,7 +84,8 @@ pub(crate) struct Locked(Rc<FilePages>, Rc<Request>);
 impl Locked {
     /// Has sweeps wait for the answer, for at most `patience`. False if one is under way.
     pub fn begin_serving(&self, patience: Duration) -> bool {
-        self.1.served_until.set((!self.0.is_being_swept()).then(|| self.0.host.now() + patience));
+        let may_serve = !self.0.is_being_swept() || self.0.is_kept_serving();
+        self.1.served_until.set(may_serve.then(|| self.0.host.now() + patience));
         self.is_served()
     }
 
@@ -110,6 +112,19 @@ impl FilePages {
         self.vnode
     }
 
+    pub fn any_handle(&self) -> Option<Fh> {
+        self.handles.borrow().first().copied()
+    }
+
+    pub fn begin_change(&self) -> impl Drop {
+        self.is_changing.set(true);
+        scopeguard::guard((), |()| self.is_changing.set(false))
+    }
+
+    pub fn is_changing(&self) -> bool {
+        self.is_changing.get()
+    }
+
     /// Sweeps go round the pages that overlap `bytes`, until the result is dropped.
     pub fn lock(self: &Rc<Self>, bytes: Range<u64>) -> Locked {
         let bytes = bytes.start - bytes.start % PAGE_BYTES..bytes.end.next_multiple_of(PAGE_BYTES);
@@ -119,9 +134,27 @@ impl FilePages {
         Locked(self.clone(), request)
     }
 
-    /// Whether a request that is waiting for a token has locked a page at or after `offset`.
-    pub fn has_waiting_request_from(&self, offset: u64) -> bool {
-        self.locked.borrow().iter().any(|it| it.bytes.end > offset && it.served_until.get().is_none())
+    /// Whether a fill is waiting, or is likely to come.
+    pub fn is_being_read(&self) -> bool {
+        !self.locked.borrow().is_empty()
+            || self.filled_at.get().is_some_and(|at| self.host.now() - at < READING_PAUSE_MAX)
+    }
+
+    pub fn has_request_from(&self, offset: u64) -> bool {
+        self.locked.borrow().iter().any(|it| it.bytes.end > offset)
+    }
+
+    /// Holds sweeps back until the result is dropped, for at most `patience`. Fills are served meanwhile, even during a
+    /// recall. `None` if a sweep is under way.
+    pub fn keep_serving(self: &Rc<Self>, patience: Duration) -> Option<Locked> {
+        Some(self.lock(0..0)).filter(|it| it.begin_serving(patience))
+    }
+
+    pub fn is_kept_serving(&self) -> bool {
+        self.locked
+            .borrow()
+            .iter()
+            .any(|it| it.bytes.is_empty() && it.served_until.get() > Some(self.host.now()))
     }
 
     /// Whether the kernel may have a page that overlaps `bytes`, or is about to.
@@ -142,6 +175,13 @@ impl FilePages {
         self.locked.borrow().iter().any(|it| overlap(&it.bytes, bytes))
     }
 
+    /// The kernel drops all pages, unasked, when such a handle is mapped.
+    pub fn note_direct_handle(&self) {
+        let mut extent = self.extent.borrow_mut();
+        extent.has_direct_handle = true;
+        extent.refilled.get_or_insert_default();
+    }
+
     pub fn note_present(&self, bytes: &Range<u64>) {
         let mut extent = self.extent.borrow_mut();
         widen(&mut extent.present, bytes);
@@ -152,50 +192,40 @@ impl FilePages {
     pub fn begin_write(&self, bytes: Range<u64>) -> impl Drop {
         self.note_present(&bytes);
         self.extent.borrow_mut().has_been_written = true;
+        // Its pages are clean, so the kernel may reclaim them while it waits.
+        self.extent.borrow_mut().refilled.get_or_insert_default();
         let is_whole = bytes.end.is_multiple_of(PAGE_BYTES) && bytes.end - bytes.start >= PAGE_BYTES;
         self.extent.borrow_mut().half_written =
             (!is_whole).then(|| bytes.end.next_multiple_of(PAGE_BYTES).saturating_sub(PAGE_BYTES));
         self.changed.notify();
         scopeguard::guard((), |()| {
             let mut extent = self.extent.borrow_mut();
-            (extent.half_written, extent.refilled) = (None, None);
+            (extent.half_written, extent.refilled) = (None, extent.has_direct_handle.then_some(0..0));
         })
     }
 
     /// A fill of `asked` is about to be answered with the bytes up to `end`.
     pub fn note_fill(&self, thread: u32, asked: Range<u64>, end: u64) {
         self.note_present(&asked);
+        widen(&mut self.extent.borrow_mut().filled, &asked);
         self.extent.borrow_mut().refilled.iter_mut().for_each(|refilled| widen(refilled, &asked));
         if end < asked.end {
-            self.note_padding(end);
+            self.padding.note_fill(end..asked.end);
         }
-        let mut fillers = self.fillers.borrow_mut();
-        if asked.end - asked.start <= PAGE_BYTES && !fillers.contains(&thread) {
-            fillers.truncate(FILLERS_MAX - 1);
-            fillers.push_front(thread);
-        }
-    }
-
-    pub fn note_padding(&self, from: u64) {
-        self.padded_at.update(|at| Some(at.map_or(from, |at| at.min(from))));
+        self.padding.note_reader(thread);
+        self.filled_at.set(Some(self.host.now()));
     }
 
     /// The kernel has removed the last page, whether or not anybody held it.
     pub fn note_removal(&self) {
         self.extent.borrow_mut().refilled.get_or_insert_default();
-        if self.padded_at.get().is_some() {
-            self.padding_held_until.set(self.host.now() + GRACE);
-        }
+        self.padding.note_removal();
     }
 
     /// Waits until the size can rise without showing anybody padding.
     pub async fn ready_to_grow(&self) {
         self.swept().await;
-        if self.host.now() < self.padding_held_until.get() {
-            self.host.meters().add("mount_growths_delayed", 1);
-            drop(self.hurry_fillers());
-            self.host.sleep_until(self.padding_held_until.get()).await;
-        }
+        self.padding.released().await
     }
 
     pub fn is_being_swept(&self) -> bool {
@@ -215,25 +245,27 @@ impl FilePages {
         });
         async move {
             pages.await_answers().await;
-            let padded_at = pages.padded_at.get().filter(|&at| bytes.start <= at && bytes.end == u64::MAX);
-            if let Some(at) = padded_at
-                && pages.evict(at).await
-            {
-                pages.padded_at.set(None);
+            let drops_padding = pages.padding.is_in(&bytes);
+            if drops_padding && bytes.end == u64::MAX {
+                pages.padding.evict().await;
             }
             pages.drop_round_requests(bytes.clone()).await;
             {
-                let Extent { present, refilled, has_been_written, .. } = &mut *pages.extent.borrow_mut();
+                let Extent { present, filled, refilled, has_been_written, .. } =
+                    &mut *pages.extent.borrow_mut();
                 refilled.get_or_insert_default();
+                if bytes.end >= filled.end {
+                    filled.end = filled.end.min(bytes.start);
+                }
                 // Cached writes make pages without asking, also during a sweep.
                 if !*has_been_written && bytes.end >= present.end {
                     present.end = present.end.min(bytes.start);
                 }
             }
-            if padded_at.is_some() {
-                pages.note_removal();
-                pages.padded_at.set(None);
+            if drops_padding {
+                pages.padding.note_removal();
             }
+            pages.padding.forget_within(&bytes);
         }
     }
 
@@ -245,12 +277,13 @@ impl FilePages {
         self.locked.borrow().iter().for_each(|it| it.served_until.set(None));
     }
 
-    /// Returns whether nobody holds the padded page, which is so if the kernel will evict it.
-    async fn evict(&self, padded_at: u64) -> bool {
-        let evict = async || {
-            self.host.timeout(STUCK_AFTER, self.kernel.evict(self.vnode, padded_at)).await == Ok(true)
+    /// A page that the kernel lacks may also be one whose fill has been answered, and has yet to be taken in.
+    async fn is_locked_by_write(&self, page: &Range<u64>) -> bool {
+        let may_be_on_its_way = overlap(&self.extent.borrow().filled, page);
+        let is_dropped = async || {
+            self.host.timeout(PATIENCE, self.kernel.drop_pages(self.vnode, page.clone())).await.is_ok()
         };
-        evict().await || evict().await
+        !(self.kernel.has_page(self.vnode, page.start).await || may_be_on_its_way && is_dropped().await)
     }
 
     /// A drop that has met a request's page is left behind. It ends when that has been answered.
@@ -261,8 +294,7 @@ impl FilePages {
             let mut written = self.extent.borrow().half_written.map(|page| page..page + PAGE_BYTES);
             if let Some(page) = &written
                 && pieces.iter().any(|(piece, _)| overlap(piece, page))
-                && self.kernel.abilities().runs_errands
-                && !self.evict(page.start).await
+                && !self.is_locked_by_write(page).await
             {
                 written = None;
             }
@@ -285,14 +317,11 @@ impl FilePages {
                 if pieces.is_empty() { Poll::Ready(()) } else { Poll::Pending }
             });
             if self.host.until(hurry_at, select(dropped, self.changed.notified())).await.is_err() {
-                self.hurry_fillers().await;
+                // A page that was filled by itself stays locked until its reader runs.
+                self.padding.hurry_readers().await;
                 hurry_at = self.host.now() + STUCK_AFTER;
             }
         }
-    }
-
-    fn hurry_fillers(&self) -> Finished {
-        self.kernel.hurry(self.fillers.borrow().iter().copied().collect())
     }
 }
 
@@ -320,34 +349,30 @@ impl Pages {
         self.open.borrow().range(Vnode::all_of(ino)).map(|(_, pages)| pages.clone()).collect()
     }
 
-    pub fn add_handle(&self, vnode: Vnode) -> Rc<FilePages> {
-        let first = || {
-            let (handles, locked, sweeps, padded_at, padding_held_until, fillers, changed) =
-                Default::default();
-            let (host, kernel) = (self.host.clone(), self.kernel.clone());
-            FilePages {
-                host,
-                kernel,
-                vnode,
-                handles,
-                locked,
-                sweeps,
-                padded_at,
-                padding_held_until,
-                fillers,
-                extent: RefCell::default(),
-                changed,
-                writing: Writing::default(),
-            }
+    pub fn add_handle(&self, vnode: Vnode, fh: Fh) -> Rc<FilePages> {
+        let first = || FilePages {
+            host: self.host.clone(),
+            kernel: self.kernel.clone(),
+            vnode,
+            handles: RefCell::default(),
+            is_changing: Cell::new(false),
+            locked: RefCell::default(),
+            sweeps: Cell::new(0),
+            filled_at: Cell::new(None),
+            padding: Padding::new(&self.host, self.kernel.clone(), vnode),
+            extent: RefCell::default(),
+            changed: Signal::default(),
+            writing: Writing::default(),
         };
         let pages = self.open.borrow_mut().entry(vnode).or_insert_with(|| Rc::new(first())).clone();
-        pages.handles.update(|handles| handles + 1);
+        pages.handles.borrow_mut().insert(fh);
         pages
     }
 
-    pub fn remove_handle(&self, vnode: Vnode) {
+    pub fn remove_handle(&self, vnode: Vnode, fh: Fh) {
         let pages = self.of(vnode).expect("it has a handle");
-        if pages.handles.replace(pages.handles.get() - 1) == 1 {
+        let mut handles = pages.handles.borrow_mut();
+        if handles.remove(&fh) && handles.is_empty() {
             self.open.borrow_mut().remove(&vnode);
         }
     }

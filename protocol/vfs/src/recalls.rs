@@ -6,6 +6,7 @@
 use std::any::Any;
 use std::cell::OnceCell;
 use std::rc::{Rc, Weak};
+use std::time::Duration;
 
 use futures::FutureExt;
 use futures::future::{LocalBoxFuture, join_all};
@@ -18,6 +19,9 @@ use crate::pages::{FilePages, WHOLE_FILE};
 use crate::settling::PATIENCE;
 use crate::vfs::Vfs;
 use crate::vnodes::Place;
+
+/// Each step of settling gives up sooner on whatever is in its way, so only a lack of processor time takes this long.
+const SETTLING_TIME_MAX: Duration = Duration::from_secs(2);
 
 /// It is empty until the client has started, when the kernel has nothing of that client's yet.
 #[derive(Default)]
@@ -32,15 +36,16 @@ impl Recalls {
     fn briefly<F: Future<Output = ()> + 'static>(
         &self,
         ino: Ino,
+        patience: Duration,
         work: impl FnOnce(Rc<Vfs>, Vnode) -> F,
     ) -> Forgetting {
         let work = self.vfs().and_then(|vfs| {
             let vnode = vfs.vnodes.current(ino)?;
             Some((vfs.host.clone(), vfs.detach(work(vfs.clone(), vnode))))
         });
-        Box::pin(async {
+        Box::pin(async move {
             if let Some((host, work)) = work {
-                let _goes_on_by_itself = host.timeout(PATIENCE, work).await;
+                let _goes_on_by_itself = host.timeout(patience, work).await;
             }
         })
     }
@@ -56,7 +61,7 @@ impl Recalls {
     }
 
     fn settle(&self, ino: Ino) -> Forgetting {
-        self.briefly(ino, async |vfs, vnode| vfs.settle_unasked(vnode).await)
+        self.briefly(ino, SETTLING_TIME_MAX, async |vfs, vnode| vfs.settle_unasked(vnode).await)
     }
 }
 
@@ -116,7 +121,7 @@ impl larkfs_fs::Kernel for Recalls {
     }
 
     fn relocate(&self, dir: Ino, moved_to: Option<(Ino, Name)>) -> Forgetting {
-        self.briefly(dir, async |vfs, dir| {
+        self.briefly(dir, PATIENCE, async |vfs, dir| {
             vfs.follow(dir, moved_to.map(|(_, name)| name));
             vfs.moves.followed(dir).await
         })

@@ -11,7 +11,6 @@ use larkfs_map::View;
 
 use crate::ids::Vnode;
 use crate::notes::{Note, Noted};
-use crate::pages::STUCK_AFTER;
 use crate::vfs::Vfs;
 
 const SETTLINGS_AT_ONCE_MAX: usize = 32;
@@ -39,16 +38,8 @@ impl Vfs {
     }
 
     async fn recover(self: Rc<Self>, lapse: u64) {
-        let settle = async |vnode: Vnode| {
-            while let Ok(attr) = self.client.peek(vnode.ino()).await
-                && !self.settle(vnode, &attr).await
-                && *self.kernel_sizes(vnode).start() < attr.size
-            {
-                self.host.sleep(STUCK_AFTER).await;
-            }
-        };
         stream::iter(self.pages.all())
-            .for_each_concurrent(SETTLINGS_AT_ONCE_MAX, |pages| settle(pages.vnode()))
+            .for_each_concurrent(SETTLINGS_AT_ONCE_MAX, |pages| self.settle_unasked(pages.vnode()))
             .await;
         self.host.meters().add("mount_recoveries", 1);
         self.recovery.recovered.set(lapse);

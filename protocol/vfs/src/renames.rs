@@ -27,7 +27,7 @@ pub(crate) struct Found {
     pub given: Option<(Vnode, u64)>,
 }
 
-/// The last two lookups of each thread that has lately made any, the later first.
+/// The last two names that each thread has lately looked up, the later first.
 #[derive(Default)]
 pub(crate) struct LastLookups {
     generations: RefCell<[BTreeMap<u32, [Found; 2]>; 2]>,
@@ -36,8 +36,12 @@ pub(crate) struct LastLookups {
 impl LastLookups {
     pub fn note(&self, thread: u32, found: Found) {
         let [young, old] = &mut *self.generations.borrow_mut();
-        let earlier =
-            young.remove(&thread).or_else(|| old.remove(&thread)).map_or(found.clone(), |[last, _]| last);
+        // The kernel asks twice if the first answer differs from what it has.
+        let earlier = match young.remove(&thread).or_else(|| old.remove(&thread)) {
+            Some([last, earlier]) if last.place == found.place => earlier,
+            Some([last, _]) => last,
+            None => found.clone(),
+        };
         if young.len() >= THREADS_MAX {
             *old = std::mem::take(young);
         }
@@ -58,16 +62,18 @@ impl Vfs {
         vnode: Vnode,
         attr: &Attr,
     ) -> bool {
-        let (last_place, former_loan) =
-            self.vnodes.with(vnode, |it| (it.place().cloned(), it.former_loan.clone()));
+        let (last_place, was_lent, former_loan) =
+            self.vnodes.with(vnode, |it| (it.place().cloned(), it.was_lent, it.former_loan.clone()));
         if attr.kind == Kind::Directory {
             // Nor can the kernel move a directory from inside a `rename`, whose locks are in the way.
             return last_place.as_ref() != Some(place)
                 && self.kernel.system_call(origin).await == SystemCall::Rename;
         }
-        let just_found = self.last_lookups.of(origin.thread).map(|[last, _]| last);
-        let just_found = just_found.filter(|last| last.given.is_some_and(|(given, _)| given == vnode));
-        for other in [just_found.map(|it| it.place), former_loan.map(|it| *it)].into_iter().flatten() {
+        let just_found = self.last_lookups.of(origin.thread).into_iter().flatten();
+        let just_found = just_found.filter(|it| it.given.is_some_and(|(given, _)| given == vnode));
+        // The caller has found a lent name without asking.
+        let lent = [last_place.filter(|_| was_lent), former_loan.map(|it| *it)];
+        for other in just_found.map(|it| it.place).chain(lent.into_iter().flatten()) {
             let is_true = async || {
                 let found = self.client.lookup(other.dir.ino(), other.name.as_bytes()).await;
                 matches!(found, Ok(Some(now)) if (now.ino, now.names_version) == (attr.ino, attr.names_version))

@@ -21,8 +21,10 @@ impl Vfs {
                     self.executables.add(open.vnode, open.fh, open.flags);
                     self.handles.inherit(open, noted);
                     if !open.is_directory {
-                        let pages = self.vnodes.with(open.vnode, |_| self.pages.add_handle(open.vnode));
+                        let pages =
+                            self.vnodes.with(open.vnode, |_| self.pages.add_handle(open.vnode, open.fh));
                         pages.note_present(&WHOLE_FILE);
+                        pages.padding.note_cached_handle();
                         if open.flags.access == AccessMode::ReadWrite {
                             pages.writing.stores.add_mapper(open.fh, true);
                         }

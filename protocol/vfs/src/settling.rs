@@ -17,8 +17,8 @@ use crate::errands::Errand;
 use crate::error::{Error, Result};
 use crate::ids::{ErrandId, Vnode};
 use crate::kernel::{Finished, KernelCopy};
-use crate::pages::{FilePages, STUCK_AFTER};
-use crate::types::AttrReply;
+use crate::pages::{FilePages, Locked, STUCK_AFTER};
+use crate::types::{AttrReply, Origin};
 use crate::vfs::Vfs;
 use crate::vnodes::{Known, rights_of};
 
@@ -55,8 +55,8 @@ impl Vfs {
         self.vnodes.get(vnode, is_right).unwrap_or(false)
     }
 
-    /// Returns false if that cannot be done at present: the kernel is resizing the file itself, or a fill that waits for its
-    /// token is in the way. Such a fill settles the vnode before it is answered.
+    /// Returns false if that cannot be done at present: the kernel is resizing the file itself, or the size is to fall while
+    /// fills may wait for their token. Such a fill settles the vnode before it is answered.
     pub(crate) async fn settle(&self, vnode: Vnode, attr: &Attr) -> bool {
         if self.is_settled(vnode, attr) {
             return true;
@@ -67,6 +67,7 @@ impl Vfs {
             let (errand, _given_up) = vfs.errands.begin(Errand::Refresh(vnode, Box::new(attr)));
             changed.wait_until(|| under_way.borrow_mut().insert(vnode)).await;
             let is_settled = vfs.is_settled(vnode, &attr) || vfs.install(errand, vnode, &attr).await;
+            tracing::debug!(?vnode, attr.size, attr.version, sizes = ?vfs.kernel_sizes(vnode), is_settled, "settled");
             under_way.borrow_mut().remove(&vnode);
             changed.notify();
             is_settled
@@ -74,22 +75,55 @@ impl Vfs {
         .await
     }
 
+    /// For a caller that will go by the kernel's size. It may recall a writer. Returns the attributes that it has reached.
+    pub(crate) async fn settle_fully(&self, vnode: Vnode, mut attr: Attr) -> Result<Attr> {
+        while !self.settle(vnode, &attr).await {
+            self.host.sleep(PEEK_INTERVAL).await;
+            if let Some(fh) = self.pages.of(vnode).and_then(|pages| pages.any_handle()) {
+                self.client.acquire_map(self.handles.resolve(fh).await?).await?;
+            }
+            attr = self.client.peek(vnode.ino()).await?;
+        }
+        Ok(attr)
+    }
+
+    /// Whether the kernel has taken in the answer to the last truncation here.
+    pub(crate) async fn has_shrunk(&self, vnode: Vnode) -> bool {
+        if !self.vnodes.with(vnode, |known| known.is_shrinking) {
+            return true;
+        }
+        let sizes = self.kernel_sizes(vnode);
+        let has_shrunk = self.kernel.peek(vnode).await.is_none_or(|copy| copy.size <= *sizes.end())
+            && self.kernel_sizes(vnode) == sizes;
+        self.vnodes.with(vnode, |known| known.is_shrinking = !has_shrunk);
+        has_shrunk
+    }
+
     /// Settles a vnode to its present attributes, for the sake of calls that would not ask.
     pub(crate) async fn settle_unasked(&self, vnode: Vnode) {
-        if let Ok(attr) = self.client.peek(vnode.ino()).await {
-            self.settle(vnode, &attr).await;
+        // Too large a size does no harm until a fill, which settles the vnode itself.
+        while let Ok(attr) = self.client.peek(vnode.ino()).await
+            && !self.settle(vnode, &attr).await
+            && self.pages.of(vnode).is_some()
+            && *self.kernel_sizes(vnode).start() < attr.size
+        {
+            self.host.sleep(STUCK_AFTER / 4).await;
         }
     }
 
     async fn install(&self, errand: ErrandId, vnode: Vnode, attr: &Attr) -> bool {
         self.host.meters().add("mount_settlings", 1);
-        if self.vnodes.with(vnode, |known| std::mem::take(&mut known.is_imposed)) {
+        if let Some(thread) = self.vnodes.with(vnode, |known| known.imposed_on.take()) {
             // That answer would undo this. Its caller has the inode's lock, but so may somebody who is waiting for this.
             let mut passed = self.kernel.touch(ErrandId::OTHER, vnode);
             if self.host.timeout(STUCK_AFTER, &mut passed).await.is_err() {
-                self.settle_afresh_after(vnode, passed);
+                self.kernel.hurry(vec![thread]).await;
+                if self.host.timeout(PATIENCE, &mut passed).await.is_err() {
+                    self.settle_afresh_after(vnode, passed);
+                }
             }
         }
+        let mut serving = None;
         let _resizing;
         if let Some(pages) = self.pages.of(vnode) {
             let sizes = self.find_size(vnode).await;
@@ -97,11 +131,22 @@ impl Vfs {
             if *sizes.start() < attr.size && !self.raise(&pages, attr.size).await {
                 return false;
             }
-            if *sizes.end() > attr.size && pages.has_waiting_request_from(attr.size) {
-                return false;
+            // A cut locks every page, so no fill should be waiting for a token until it has ended.
+            if *self.kernel_sizes(vnode).end() > attr.size {
+                // A program here may have written past that end meanwhile.
+                let present = self.client.peek(vnode.ino()).await.map(|it| it.size);
+                if present.is_ok_and(|size| size != attr.size) || self.kernel_sizes(vnode) != sizes {
+                    return false;
+                }
+                let is_current =
+                    self.client.holds_map(vnode.ino()) && self.client.size(vnode.ino()) == Some(attr.size);
+                serving = is_current.then(|| pages.keep_serving(PATIENCE)).flatten();
+                if serving.is_none() && pages.is_being_read() {
+                    return false;
+                }
             }
         }
-        let is_settled = self.is_settled(vnode, attr) || self.refresh(errand, vnode, attr).await;
+        let is_settled = self.is_settled(vnode, attr) || self.refresh(errand, vnode, attr, serving).await;
         self.vnodes
             .get(vnode, |known| known.version = known.version.max(if is_settled { attr.version } else { 0 }));
         is_settled
@@ -133,13 +178,18 @@ impl Vfs {
             return false;
         }
         self.note_outgrown(vnode);
-        self.note_growth(vnode, size);
+        self.errands.give_up_refreshing_below(vnode, size);
+        self.vnodes.get(vnode, |known| known.sizes = *known.sizes.start()..=size.max(*known.sizes.end()));
         let raised = self.kernel.raise_size(vnode, size).map(|()| None);
-        self.watch(vnode, raised, |copy| copy.size >= size).await;
-        true
+        let is_raised = |copy: KernelCopy| copy.size >= size;
+        let has_risen = self.watch(vnode, raised, is_raised).await.is_none_or(is_raised);
+        if has_risen && *self.kernel_sizes(vnode).end() >= size {
+            self.note_growth(vnode, size);
+        }
+        has_risen
     }
 
-    async fn refresh(&self, errand: ErrandId, vnode: Vnode, attr: &Attr) -> bool {
+    async fn refresh(&self, errand: ErrandId, vnode: Vnode, attr: &Attr, serving: Option<Locked>) -> bool {
         if !self.kernel.abilities().runs_errands {
             // Then the program's own answer has to do.
             self.vnodes
@@ -149,7 +199,11 @@ impl Vfs {
         let sizes = self.kernel_sizes(vnode);
         let refreshed = self.kernel.refresh(errand, vnode).shared();
         if *sizes.end() > attr.size && self.pages.of(vnode).is_some() {
-            self.begin_cut(vnode, (errand, attr.size), refreshed.clone().map(drop));
+            self.begin_cut(vnode, (errand, attr.size), refreshed.clone().map(|_| drop(serving)));
+        }
+        if let Some(pages) = self.pages.of(vnode) {
+            pages.note_removal();
+            self.host.spawn(refreshed.clone().map(move |_| pages.note_removal()));
         }
         let wanted = KernelCopy { size: attr.size, mode: attr.mode, uid: attr.uid, gid: attr.gid };
         let Some(copy) = self.watch(vnode, refreshed, |copy| copy == wanted).await else {
@@ -174,11 +228,8 @@ impl Vfs {
             end.await;
             vfs.settling.cuts.borrow_mut().retain(|_, it| *it != cut);
             vfs.settling.changed.notify();
-            if let Some(pages) = vfs.pages.of(vnode) {
-                pages.note_removal();
-                if vfs.host.now() - began >= STUCK_AFTER {
-                    vfs.settle_unasked(vnode).await;
-                }
+            if vfs.host.now() - began >= STUCK_AFTER {
+                vfs.settle_unasked(vnode).await;
             }
         });
     }
@@ -221,8 +272,9 @@ impl Vfs {
     pub(crate) async fn prepare_to_impose(&self, vnode: Vnode, mut attr: Attr) -> Attr {
         while self.pages.of(vnode).is_some() && self.kernel_sizes(vnode) != (attr.size..=attr.size) {
             let Ok(present) = self.client.peek(vnode.ino()).await else { break };
-            attr = present;
-            if !self.settle(vnode, &attr).await || self.kernel_sizes(vnode) != (attr.size..=attr.size) {
+            let Ok(settled) = self.settle_fully(vnode, present).await else { break };
+            attr = settled;
+            if self.kernel_sizes(vnode) != (attr.size..=attr.size) {
                 self.host.sleep(PEEK_INTERVAL).await;
             }
         }
@@ -248,12 +300,13 @@ impl Vfs {
     }
 
     /// Prepares the answer to a `SETATTR`, `LINK` or `CREATE`, which nothing can void. The vnode should be settled.
-    pub(crate) fn impose(&self, vnode: Vnode, attr: Attr) -> AttrReply {
+    pub(crate) fn impose(&self, origin: Origin, vnode: Vnode, attr: Attr) -> AttrReply {
         self.errands.give_up_refreshing_below(vnode, u64::MAX);
         self.note_shown(vnode, &attr);
         let is_old = self.vnodes.with(vnode, |known| {
-            (known.is_imposed, known.rights, known.sizes) =
-                (true, Some(rights_of(&attr)), attr.size..=attr.size);
+            known.is_shrinking |= attr.size < *known.sizes.end() && self.pages.of(vnode).is_some();
+            (known.imposed_on, known.rights, known.sizes) =
+                (Some(origin.thread), Some(rights_of(&attr)), attr.size..=attr.size);
             std::mem::replace(&mut known.version, attr.version) > attr.version
         });
         if is_old {
@@ -283,10 +336,10 @@ impl Vfs {
     }
 
     /// The answer to the `SETATTR` of [`Errand::ShowTimes`].
-    pub(crate) fn present_times(&self, vnode: Vnode) -> Result<AttrReply> {
+    pub(crate) fn present_times(&self, origin: Origin, vnode: Vnode) -> Result<AttrReply> {
         match self.client.peek(vnode.ino()).now_or_never() {
             Some(Ok(attr)) if self.client.is_exact(&attr) && self.is_settled(vnode, &attr) => {
-                Ok(self.impose(vnode, attr))
+                Ok(self.impose(origin, vnode, attr))
             }
             _ => Err(Error::TryAgain),
         }

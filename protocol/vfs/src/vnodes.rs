@@ -71,8 +71,10 @@ pub(crate) struct Known {
     pub mtime: Option<Timestamp>,
     /// [`Attr::rights_version`] when a caller that cannot be seen last had this directory's lock.
     pub rights_when_locked: u64,
-    /// The kernel has been given attributes that it will keep however late it takes them in, and may not have yet.
-    pub is_imposed: bool,
+    /// This thread has been given attributes that the kernel will keep however late it takes them in.
+    pub imposed_on: Option<u32>,
+    /// Such attributes have had a lower size.
+    pub is_shrinking: bool,
     /// Of a FIFO. The kernel opens those without asking, so one that is in use can be deleted.
     pub last_attr: Option<Box<Attr>>,
     pub contents: Contents,
@@ -106,7 +108,8 @@ impl Known {
             rights: None,
             mtime: None,
             rights_when_locked: 0,
-            is_imposed: false,
+            imposed_on: None,
+            is_shrinking: false,
             last_attr: None,
             contents: Contents::Unknown,
             cached_bytes: 0,

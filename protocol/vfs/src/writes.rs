@@ -78,6 +78,7 @@ impl Vfs {
     ) -> Result<()> {
         let (pages, len) = (self.pages.of(vnode).ok_or(Error::Unusable)?, data.len() as u64);
         let (aim, is_cached) = (offset..offset + len, !flags.direct);
+        let _changing = pages.begin_change();
         let _arriving =
             is_cached.then(|| (pages.begin_write(aim.clone()), Stores::ignore(&pages, aim.clone())));
         let unanswered = scopeguard::guard((), |()| self.host.spawn(pages.sweep(aim.clone())));
@@ -106,9 +107,12 @@ impl Vfs {
             Ok(self.client.write(handle, place, data, revoke, saving(&aim, place, flags)).await?)
         }
         .await;
+        let grows = written.is_ok() && aim.end > *self.kernel_sizes(vnode).start();
         if let Some(stale) = stale.or(pages.may_have_refilled(&aim).then(|| aim.clone())) {
-            let grows = written.is_ok() && aim.end > *self.kernel_sizes(vnode).start();
             self.forget_pages(&pages, stale, grows).await;
+        }
+        if grows {
+            pages.padding.released().await;
         }
         ScopeGuard::into_inner(unanswered);
         written.inspect(|()| self.note_growth(vnode, aim.end))
@@ -119,7 +123,7 @@ impl Vfs {
         let Some(pages) = self.pages.of(vnode) else {
             return Ok(self.client_for(origin, &[], Some(vnode)).await?.setattr(vnode.ino(), set).await?);
         };
-        let _no_write_backs = Stores::begin_truncation(&pages);
+        let (_changing, _no_write_backs) = (pages.begin_change(), Stores::begin_truncation(&pages));
         let truncated = async {
             pages.writing.stores.taken().await;
             Ok(match fh {
@@ -157,7 +161,7 @@ impl Vfs {
         let (pages, caller) = (self.pages.of(vnode).ok_or(Error::Unusable)?, self.kernel.caller(origin));
         let revoke =
             revocation(caller.namespace.is_some() || !caller.capabilities.contains(&Capability::Fsetid));
-        let handle = self.handle_for_change(&pages, fh).await?;
+        let (_changing, handle) = (pages.begin_change(), self.handle_for_change(&pages, fh).await?);
         self.acquire(&pages, handle, WriteMode::Write).await?;
 
         let hole = if mode.zero { range.clone() } else { 0..0 };
@@ -207,9 +211,6 @@ impl Vfs {
         }
         let end = if grows { u64::MAX } else { stale.end };
         Box::pin(self.sweep_with_stores(pages, stale.start - stale.start % PAGE_BYTES..end)).await;
-        if grows {
-            Box::pin(pages.ready_to_grow()).await;
-        }
     }
 
     async fn until_lapse(&self) {

@@ -6,11 +6,12 @@ use std::time::Duration;
 use larkfs_base::MIB;
 use larkfs_kernel::{File, Linux, Program};
 use larkfs_node::{Config, Entry, Node, Settings, Verdict};
-use larkfs_vfs::{AccessMode, OpenFlags};
+use larkfs_vfs::{AccessMode, AttrChange, OpenFlags};
 use larkfs_world::{Computer, World};
 
 /// Long enough for the council to end the lease of a node that it cannot hear.
 pub const LEASE_ENDS: Duration = Duration::from_secs(6);
+pub const ARTIST: u32 = 1000;
 
 pub struct Workstation {
     pub computer: Computer,
@@ -46,6 +47,10 @@ pub fn cluster_with(kernel: larkfs_kernel::Settings) -> (World, [Workstation; 5]
 
 pub fn flags(access: AccessMode) -> OpenFlags {
     OpenFlags { access, ..OpenFlags::default() }
+}
+
+pub fn mode(mode: u16) -> AttrChange {
+    AttrChange { mode: Some(mode), ..AttrChange::default() }
 }
 
 impl Workstation {

@@ -1,5 +1,7 @@
 //! The mount's rules, on simulated nodes under the model of the kernel.
 
+mod caching;
 mod cluster;
 mod names;
+mod races;
 mod settling;

@@ -31,3 +31,31 @@ fn and_a_move_that_its_node_has_missed() {
     world.run_for(LEASE_ENDS + Duration::from_secs(1));
     assert_eq!(program.getcwd().as_deref(), Ok("/final"));
 }
+
+#[test]
+fn a_busy_directory_shows_the_time_of_each_change_at_once() {
+    let (_world, [publisher, importer, ..]) = cluster();
+    publisher.run(async |it| it.mkdir("plugins").await.unwrap());
+    for path in ["plugins/a", "plugins/b", "plugins/c", "plugins/d"] {
+        publisher.save(path, "ready");
+        let [seen, made] =
+            [&importer, &publisher].map(|it| it.run(async |it| it.stat("plugins").await.unwrap()));
+        assert_eq!(seen.mtime, made.mtime, "after {path}");
+    }
+}
+
+#[test]
+fn but_walks_through_it_seldom_ask_its_manager() {
+    let (_world, [publisher, reader, ..]) = cluster();
+    publisher.run(async |it| it.mkdir("frames").await.unwrap());
+    for path in ["frames/a", "frames/b"] {
+        publisher.save(path, "pixels");
+        reader.open("frames/a");
+    }
+    let asks = || reader.computer.host().meters().count("client_asks");
+    let before = asks();
+    (0..100).for_each(|_| drop(reader.open("frames/a")));
+    assert_eq!(asks(), before);
+    (0..100).for_each(|_| _ = reader.run(async |it| it.stat("frames/a").await.unwrap()));
+    assert!(asks() - before < 20);
+}

@@ -29,6 +29,11 @@ const RENAMES: &[libc::c_long] = &[38 /* renameat */, libc::SYS_renameat2];
 const CHOWNS: &[libc::c_long] = &[libc::SYS_chown, libc::SYS_lchown, libc::SYS_fchown, libc::SYS_fchownat];
 #[cfg(not(target_arch = "x86_64"))]
 const CHOWNS: &[libc::c_long] = &[libc::SYS_fchown, libc::SYS_fchownat];
+#[cfg(target_arch = "x86_64")]
+const STATS: &[libc::c_long] =
+    &[libc::SYS_stat, libc::SYS_lstat, libc::SYS_fstat, libc::SYS_newfstatat, libc::SYS_statx];
+#[cfg(not(target_arch = "x86_64"))]
+const STATS: &[libc::c_long] = &[libc::SYS_fstat, libc::SYS_newfstatat, libc::SYS_statx];
 
 /// What a thread's `status` shows of its identity.
 struct Credentials {
@@ -104,6 +109,7 @@ pub async fn system_call(host: Host, thread: u32) -> SystemCall {
         match call.split_whitespace().next().unwrap_or_default().parse() {
             Ok(number) if RENAMES.contains(&number) => return SystemCall::Rename,
             Ok(number) if CHOWNS.contains(&number) => return SystemCall::Chown,
+            Ok(number) if STATS.contains(&number) => return SystemCall::Stat,
             // A 32-bit program has other numbers, and its stack is in the lowest 4 GiB.
             Ok(_)
                 if call

@@ -1,0 +1,84 @@
+//! What the kernel answers by itself, and that it stops when a token or the lease goes.
+
+use std::time::Duration;
+
+use larkfs_fs::Refusal;
+use larkfs_world::World;
+
+use crate::cluster::{ARTIST, LEASE_ENDS, Workstation, cluster, mode};
+
+/// Uses the path until the kernel has all of it.
+fn warm(world: &World, station: &Workstation, path: &'static str) {
+    let is_cached = || {
+        world.run_for(Duration::from_millis(10));
+        let before = station.linux.requests();
+        station.run(async move |it| it.stat(path).await.unwrap());
+        station.linux.requests() == before
+    };
+    assert!((0..8).any(|_| is_cached()), "the kernel goes on asking about {path}");
+}
+
+fn make_tree(station: &Workstation) {
+    station.run(async |it| {
+        it.mkdir("show").await.unwrap();
+        it.mkdir("show/shot").await.unwrap();
+    });
+    station.save("show/shot/scene", "first");
+}
+
+#[test]
+fn warm_reads_send_no_request() {
+    let (_world, [writer, reader, ..]) = cluster();
+    writer.save("pack", vec![7; 100_000]);
+    let file = reader.open("pack");
+    reader.on(&file, async |it| it.read(0, 200_000).await.unwrap());
+    let before = reader.linux.requests();
+    assert_eq!(reader.on(&file, async |it| it.read(0, 200_000).await.unwrap()), vec![7; 100_000]);
+    assert_eq!(reader.linux.requests(), before);
+}
+
+#[test]
+fn a_cached_name_goes_before_its_removal_returns() {
+    let (world, [writer, reader, ..]) = cluster();
+    make_tree(&writer);
+    warm(&world, &reader, "show/shot/scene");
+    writer.run(async |it| it.unlink("show/shot/scene").await.unwrap());
+    assert_eq!(reader.run(async |it| it.stat("show/shot/scene").await), Err(Refusal::NotFound.into()));
+}
+
+#[test]
+fn a_cached_right_goes_before_its_chmod_returns() {
+    let (world, [writer, reader, ..]) = cluster();
+    make_tree(&writer);
+    warm(&world, &reader, "show/shot/scene");
+    writer.run(async |it| it.set_attr("show", mode(0o700)).await.unwrap());
+    assert_eq!(
+        reader.run_as(ARTIST, async |it| it.stat("show/shot/scene").await),
+        Err(Refusal::Denied.into())
+    );
+}
+
+#[test]
+fn a_node_that_is_cut_off_shows_nothing_old() {
+    let (world, [writer, .., reader]) = cluster();
+    make_tree(&writer);
+    let file = reader.open("show/shot/scene");
+    reader.on(&file, async |it| it.load(0, 5).await.unwrap());
+    warm(&world, &reader, "show/shot/scene");
+
+    world.isolate(&reader.computer);
+    writer.overwrite("show/shot/scene", "second");
+    writer.run(async |it| it.unlink("show/shot/scene").await.unwrap());
+    let (program, [read, mapped, sent]) = (reader.linux.program(0), [(); 3].map(|()| file.clone()));
+    let found = reader.computer.spawn(async move { program.stat("show/shot/scene").await });
+    let contents = [
+        reader.computer.spawn(async move { read.read(0, 6).await.unwrap() }),
+        reader.computer.spawn(async move { mapped.load(0, 6).await.unwrap() }),
+        reader.computer.spawn(async move { sent.send(0, 6).await.unwrap() }),
+    ];
+    world.run_for(LEASE_ENDS);
+    world.heal();
+    world.run_for(LEASE_ENDS);
+    assert_eq!(found.take(), Some(Err(Refusal::NotFound.into())));
+    assert_eq!(contents.map(|it| it.take().expect("it hangs")), [b"second"; 3]);
+}

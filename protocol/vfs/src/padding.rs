@@ -1,0 +1,142 @@
+//! The zeroes with which the kernel pads a file's last page.
+//!
+//! A reader takes a page, and only then looks at the size. If the size rises in between, it takes the padding for data,
+//! even if the page has been dropped. So that page is first *evicted*, which the kernel does only if nobody holds or maps
+//! it. A pipe or a mapping can keep it for ever, and then it is dropped all the same. The size does not rise until the
+//! file's known readers have been made to run, and all others have had time to.
+
+use std::cell::{Cell, RefCell};
+use std::collections::VecDeque;
+use std::ops::Range;
+use std::rc::Rc;
+use std::time::Duration;
+
+use larkfs_base::Instant;
+use larkfs_host::Host;
+
+use crate::ids::Vnode;
+use crate::kernel::{Finished, Kernel};
+use crate::pages::PAGE_BYTES;
+
+/// How long a reader is given to finish with a padded page that was taken from it.
+const GRACE: Duration = Duration::from_millis(100);
+const EVICTIONS_MAX: u32 = 4;
+const EVICTION_PAUSE: Duration = Duration::from_micros(500);
+const READERS_MAX: usize = 64;
+
+pub(crate) struct Padding {
+    host: Host,
+    kernel: Rc<dyn Kernel>,
+    vnode: Vnode,
+    zeroes: RefCell<Option<Range<u64>>>,
+    /// The kernel may have yet to take the page in, and would then say that it is absent.
+    is_on_its_way: Cell<bool>,
+    /// Handles with direct I/O use pages only for mappings, which are made anew after a drop.
+    has_cached_handle: Cell<bool>,
+    /// When a padded page was last dropped while somebody may have held it.
+    taken_at: Cell<Option<Instant>>,
+    /// The threads that have lately opened or read the file.
+    readers: RefCell<VecDeque<u32>>,
+}
+
+impl Padding {
+    pub fn new(host: &Host, kernel: Rc<dyn Kernel>, vnode: Vnode) -> Padding {
+        let (zeroes, is_on_its_way, has_cached_handle, taken_at, readers) = Default::default();
+        Padding {
+            host: host.clone(),
+            kernel,
+            vnode,
+            zeroes,
+            is_on_its_way,
+            has_cached_handle,
+            taken_at,
+            readers,
+        }
+    }
+
+    pub fn note_cached_handle(&self) {
+        self.has_cached_handle.set(true);
+    }
+
+    pub fn has_cached_handle(&self) -> bool {
+        self.has_cached_handle.get()
+    }
+
+    pub fn note_reader(&self, thread: u32) {
+        let mut readers = self.readers.borrow_mut();
+        readers.retain(|&it| it != thread);
+        readers.truncate(READERS_MAX - 1);
+        readers.push_front(thread);
+    }
+
+    pub fn hurry_readers(&self) -> Finished {
+        self.kernel.hurry(self.readers.borrow().iter().copied().collect())
+    }
+
+    /// A fill is about to be answered with none of these bytes.
+    pub fn note_fill(&self, zeroes: Range<u64>) {
+        // If there was such a page already, the kernel has dropped it unasked.
+        self.note_removal();
+        self.is_on_its_way.set(true);
+        self.add(zeroes);
+    }
+
+    /// The kernel has kept pages from when the file was last open.
+    pub fn note_kept(&self, size: u64) {
+        self.add(size..size.next_multiple_of(PAGE_BYTES));
+    }
+
+    fn add(&self, new: Range<u64>) {
+        if !new.is_empty() {
+            let old = self.zeroes.take().unwrap_or(new.clone());
+            self.zeroes.replace(Some(old.start.min(new.start)..old.end.max(new.end)));
+        }
+    }
+
+    /// Whether the pages that overlap `bytes` may have padding.
+    pub fn is_in(&self, bytes: &Range<u64>) -> bool {
+        let overlaps = |it: &Range<u64>| bytes.start < it.end && it.start - it.start % PAGE_BYTES < bytes.end;
+        self.zeroes.borrow().as_ref().is_some_and(overlaps)
+    }
+
+    /// The kernel has removed the last page, whether or not anybody held it.
+    pub fn note_removal(&self) {
+        if self.zeroes.borrow().is_some() && self.has_cached_handle.get() {
+            self.taken_at.set(Some(self.host.now()));
+        }
+    }
+
+    /// The pages of these bytes have been swept.
+    pub fn forget_within(&self, bytes: &Range<u64>) {
+        self.zeroes.borrow_mut().take_if(|it| bytes.start <= it.start && it.end <= bytes.end);
+    }
+
+    /// No fill may be answered meanwhile.
+    pub async fn evict(&self) {
+        let is_one_page = |it: &Range<u64>| it.end - it.start <= PAGE_BYTES;
+        let Some(Range { start, .. }) = self.zeroes.borrow().clone().filter(is_one_page) else { return };
+        let evicted = async {
+            for tries in (0..EVICTIONS_MAX).filter(|_| self.has_cached_handle.get()) {
+                if self.is_on_its_way.get() && self.kernel.has_page(self.vnode, start).await {
+                    self.is_on_its_way.set(false);
+                }
+                if !self.is_on_its_way.get() && self.kernel.evict(self.vnode, start).await {
+                    self.zeroes.take();
+                    return;
+                }
+                self.host.sleep(EVICTION_PAUSE * tries).await;
+            }
+        };
+        let _or_it_is_dropped = self.host.timeout(GRACE, evicted).await;
+    }
+
+    /// Waits until no reader should still have a padded page that has been dropped.
+    pub async fn released(&self) {
+        while let Some(taken_at) = self.taken_at.get() {
+            self.host.meters().add("mount_growths_delayed", 1);
+            self.hurry_readers().await;
+            self.host.sleep_until(taken_at + GRACE).await;
+            self.taken_at.update(|latest| latest.filter(|&it| it != taken_at));
+        }
+    }
+}
