@@ -140,7 +140,7 @@ impl Session {
         let (holder, opener) = (session.clone(), session.clone());
         view.rpc().serve(move |_, recall| {
             let still_read = holder.clone().answer_recall(recall);
-            async move { still_read.await.into_iter().map(Token::Size).collect() }
+            async move { Some(still_read.await.into_iter().map(Token::Size).collect()) }
         });
         view.rpc().serve(move |_, which| opener.clone().answer_which_open(which));
         let opener = session.clone();

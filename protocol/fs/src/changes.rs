@@ -92,7 +92,6 @@ impl Changes {
             let open = changes.files.count_open(attr.ino);
             // The committer would take the file for finished while it has no handle.
             let wanted = access.can_write().then(|| {
-                open.file.note_write();
                 changes.writer.note_taken(&open.file, lease, &attr, &answer);
                 open.file.begin(Activity::Opening)
             });
@@ -101,9 +100,11 @@ impl Changes {
         let (attr, reading, open, _wanted) = created.await?;
         // A huge directory puts its files in other shards, whose roll this node may just have been leaving.
         if self.session.cached_inode(attr.ino, None).is_none() {
-            let _it_was_made_all_the_same = self.session.confirm_open(&open).await;
+            let _it_was_made_all_the_same = self.session.confirm_open(&open, false).await;
         }
-        Ok((self.session.newest(attr), self.files.add_handle(open, reading, access, self.user)))
+        let (file, handle) = (open.file.clone(), self.files.add_handle(open, reading, access, self.user));
+        file.note_write();
+        Ok((self.session.newest(attr), handle))
     }
 
     pub async fn link(&self, target: Ino, dir: Ino, name: &[u8]) -> Result<Attr> {

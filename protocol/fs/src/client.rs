@@ -260,7 +260,7 @@ impl Client {
         self.parts.session.require_shards().await?;
         let open = self.parts.files.count_open(ino);
         let reading = Reading::new(&open.file);
-        let (attr, is_busy) = self.parts.session.confirm_open(&open).await?;
+        let (attr, is_busy) = self.parts.session.confirm_open(&open, access.can_write()).await?;
         match attr.kind {
             Kind::File => {}
             Kind::Directory => return Err(Refusal::IsDirectory.into()),
@@ -270,6 +270,10 @@ impl Client {
         if self.parts.session.covers_pages(&open.file) && !open.file.is_committing() {
             open.file.tenure.note_seen(&attr);
         }
+        let _marked = match access {
+            Access::ReadWrite => Some(self.parts.writer.mark_for_opener(&open.file).await),
+            Access::Read | Access::Write => None,
+        };
         let handle = self.parts.files.add_handle(open, reading, access, self.user);
         self.parts.files.opened(handle)?.is_busy.set(is_busy);
         Ok(handle)
@@ -442,6 +446,12 @@ impl Client {
         let open = self.parts.files.count_open(ino);
         open.file.tenure.strand_at(basis);
         ([Activity::DroppingOldPages, Activity::DroppingPages].map(|it| open.file.begin(it)), open)
+    }
+
+    /// An earlier process of this node had the file open for writing, and has lost none of its writes. This must come before
+    /// any other call about the file, which would take that process's mark for a loss.
+    pub async fn adopt_mark(&self, ino: Ino) -> Result<()> {
+        self.parts.session.amend_marks(ino, larkfs_meta::Marking::Adopt).await
     }
 
     /// Says that dropping the file's pages may go on for this long after the lease has ended.

@@ -14,13 +14,14 @@ use std::cell::{Cell, RefCell};
 use std::collections::{BTreeMap, BTreeSet};
 use std::rc::{Rc, Weak};
 
-use larkfs_base::{Ino, ShardId};
+use larkfs_base::{Ino, Instant, ShardId};
 use larkfs_cache::ReadAhead;
 use larkfs_host::{Budget, Permit, Signal};
 use larkfs_log::Seniority;
 use larkfs_meta::{LockOwner, Token, WriteMode};
 
-use self::buffer::Buffer;
+use self::buffer::{Buffer, COMMIT_DELAY};
+use self::edit::Edit;
 use self::held_locks::HeldLocks;
 pub(crate) use self::held_locks::{Holding, Sharer};
 use self::log_frames::LogFrames;
@@ -76,6 +77,7 @@ pub(crate) struct File {
     pub changed: Signal,
     /// How many commits have been answered.
     pub commits: Cell<u64>,
+    pub segments_stored: Cell<u64>,
     /// How many writes it has been given. Its creation and its truncations count too.
     pub writes: Cell<u64>,
     pub tenure: Tenure,
@@ -130,6 +132,13 @@ impl File {
         self.tenure.set_finished(false);
     }
 
+    pub fn note_edit(&self, edit: &Edit, now: Instant) {
+        self.note_write();
+        if edit.is_append() {
+            self.tenure.finish_at(now + COMMIT_DELAY);
+        }
+    }
+
     /// Batches have left the buffer, or an activity has ended.
     pub fn note_change(&self) {
         if !self.tenure.is(Activity::DroppingPages) && !self.buffer.borrow().has_accepted() {
@@ -160,8 +169,15 @@ impl File {
     }
 
     /// A request for a token must then give way, because it is in line behind the recall that waits for that commit.
-    pub async fn until_parting(&self) {
-        self.changed.wait_until(|| self.may_part() && !self.buffer.borrow().batches.is_empty()).await
+    pub async fn until_recall_needs_commit(&self) {
+        let has_writes = || !self.buffer.borrow().batches.is_empty();
+        self.changed.wait_until(|| self.is_recalled() && self.may_commit() && has_writes()).await
+    }
+
+    pub fn is_recalled(&self) -> bool {
+        self.tenure.is(Activity::Returning)
+            || self.may_part()
+            || self.is_giving_up_map() && self.has_token_for_first()
     }
 
     /// Has what is in the buffer committed.
@@ -292,13 +308,22 @@ impl OpenFiles {
         self.file(ino).is_some_and(|file| !self.mappers(&file).is_empty())
     }
 
+    /// Even beside a handle that only writes, the kernel keeps those of earlier readers.
     pub fn may_have_pages(&self, ino: Ino) -> bool {
-        self.file(ino).is_some_and(|file| self.handles_of(&file).iter().any(|it| it.access != Access::Write))
+        self.file(ino).is_some_and(|file| !file.handles.borrow().is_empty())
     }
 
     /// Whether a program may be storing to the file, of which the node would hear only later.
     pub fn may_have_stores(&self, file: &File) -> bool {
         file.has_had_pages.get() && !self.mappers(file).is_empty()
+    }
+
+    /// Whether a handle is open that may have made any of the buffered writes.
+    pub fn has_author_of_writes(&self, file: &File) -> bool {
+        file.buffer.borrow().batches.iter().any(|batch| match batch.stores() {
+            Some(_) => !self.mappers(file).is_empty(),
+            None => !batch.handles.is_disjoint(&file.handles.borrow()),
+        })
     }
 
     pub fn is_open_for_writing(&self, file: &File) -> bool {
@@ -314,6 +339,7 @@ impl OpenFiles {
             buffer: RefCell::default(),
             changed: Signal::default(),
             commits: Cell::new(0),
+            segments_stored: Cell::new(0),
             writes: Cell::new(0),
             tenure: Tenure::default(),
             has_had_pages: Cell::new(false),

@@ -87,6 +87,9 @@ impl Locks {
         let mut told = Ok(());
         if starts_afresh {
             opened.failure.set(None);
+            if let Some(holding) = opened.file().locks.borrow_mut().of_mut(owner) {
+                holding.has_dropped_writes = false;
+            }
         }
         let was_lost = opened.file().locks.borrow().of(owner).map(|holding| holding.is_lost);
         let unlocked = self.unlock_if_held(opened.clone(), owner, range).await;

@@ -86,6 +86,9 @@ impl Metadata {
     fn counting_writes(&self, file: &File, mut attr: Attr) -> Attr {
         let host = self.session.host();
         file.buffer.borrow().count_into(&mut attr, host.wall_clock(), host.now());
+        if file.buffer.borrow().shown_time_is_due_at().is_some() {
+            file.changed.notify();
+        }
         attr
     }
 

@@ -143,7 +143,7 @@ impl Reader {
     /// cannot be, what lies before them can still be read.
     async fn place_appends(&self, file: &File, read_end: u64) -> Result<()> {
         if self.has_appends(file)
-            && !self.is_sole_writer(file)
+            && !file.buffer.borrow_mut().is_amid_append()
             && let Err(error) = self.writer.commit_writes(file.ino).await
             && self.has_appends(file)
             && read_end > self.metadata.inode(file.ino, None).await?.attr.size

@@ -28,13 +28,13 @@ use larkfs_base::{Bytes, Ino, Instant, KIB, MIB, Rope, SEGMENT_BYTES_MAX};
 use larkfs_cache::Cache;
 use larkfs_host::{Budget, Class, Permit};
 use larkfs_log::{Log, SaveError};
-use larkfs_meta::{Change, FILE_BYTES_MAX, Found, LossMark, Marking, Query, Refusal, Revocation, WriteMode};
+use larkfs_meta::{FILE_BYTES_MAX, Found, LossMark, Marking, Query, Refusal, Revocation, WriteMode};
 
 use crate::files::buffer::{Batch, Call, Stage};
 use crate::files::edit::Edit;
 use crate::files::{Activity, File, OpenFile, OpenFiles, User};
 use crate::metadata::Metadata;
-use crate::session::{Order, Session};
+use crate::session::Session;
 use crate::traffic::Traffic;
 use crate::{Allocate, Error, Handle, Place, Result, Saving, Usage};
 
@@ -212,17 +212,15 @@ impl Writer {
 
     pub async fn fsync(&self, handle: Handle) -> Result<()> {
         let opened = self.files.opened(handle)?;
-        let saved = self.flush(handle).await;
+        // A file that has only been created is saved already, and is probably about to be written.
+        let is_unwritten = opened.file().commits.get() == 0 && !self.files.has_writes(opened.file().ino);
+        let saved = if is_unwritten { Ok(()) } else { self.flush(handle).await };
+        opened.file().await_loss_told().await;
         opened.check().and(saved)?;
-        let ino = opened.file().ino;
-        if !self.asks_about_others(&opened) || self.gather_writes(ino).await?.is_none_or(|it| it.is_reported)
-        {
-            return Ok(());
+        if self.asks_about_others(&opened) {
+            self.session.amend_marks(opened.file().ino, Marking::Report).await?;
         }
-        let report = Order::new(ino.shard(), Change::Mark { ino, marking: Marking::Report }, Vec::new());
-        let session = self.session.clone();
-        self.session.run_detached(async move { session.submit(report).await }).await;
-        Err(Error::WritesLost)
+        Ok(())
     }
 
     /// Has other nodes save their writes to the file, and says whether it may still lack any.
@@ -347,7 +345,7 @@ impl Writer {
         revoke: Revocation,
     ) {
         self.traffic.count("client_written_bytes", file.ino, edit.bytes());
-        file.note_write();
+        file.note_edit(&edit, self.session.host().now());
         let is_store = matches!(edit, Edit::Stores(_));
         let is_of_other_kind =
             file.buffer.borrow_mut().open_batch().is_some_and(|it| it.stores().is_some() != is_store);
@@ -407,6 +405,7 @@ impl Writer {
                 });
                 if let Ok(saved) = outcome {
                     batch.stage = Stage::Ready(Some(saved));
+                    file.segments_stored.update(|count| count + 1);
                     return;
                 }
             }

@@ -44,11 +44,15 @@ impl Manager {
     }
 
     /// Who had the pages of a slow file is not durable, so this allows for whichever lease has ended last.
+    pub(crate) async fn end_of_sweeps(&self, ino: Ino) -> Option<Instant> {
+        let sweep_time = self.tip(|state| state.sweep_time(ino)).await;
+        Some(self.absentees.last_left.get() + sweep_time).filter(|&end| end > self.host().now())
+    }
+
     pub(crate) async fn await_sweeps(&self, ino: Ino) {
-        let swept_at = self.absentees.last_left.get() + self.tip(|state| state.sweep_time(ino)).await;
-        if swept_at > self.host().now() {
+        if let Some(end) = self.end_of_sweeps(ino).await {
             self.host().meters().add("manager_sweeps_awaited", 1);
-            self.host().sleep_until(swept_at).await;
+            self.host().sleep_until(end).await;
         }
     }
 

@@ -6,8 +6,8 @@ use std::rc::Rc;
 
 use larkfs_base::{Ino, LeaseId};
 use larkfs_host::rpc::{Method, Request, Service};
-use larkfs_meta::{Entry, Handover, Kind, Redirect, Refusal, Submit, Token};
-use larkfs_shard::Step;
+use larkfs_meta::{Done, Entry, Handover, Kind, Marking, Redirect, Refusal, Submit, Token};
+use larkfs_shard::{Receipt, Step};
 use serde::{Deserialize, Serialize};
 
 use crate::tokens::Holders;
@@ -76,6 +76,18 @@ impl Manager {
         let is_saved = self.recall(holders).await;
         self.strike_off_absentees().await?;
         Ok(is_saved)
+    }
+
+    /// See [`Marking::Report`]. It is a change, so that a request which is sent again finds the first one's outcome.
+    pub(crate) async fn report_loss(self: &Rc<Self>, submit: &Submit, ino: Ino) -> Result<Receipt, Failure> {
+        let is_saved = self.clone().drain(ino, submit.lease).await?;
+        let reported = self.commit_once(submit, |draft| {
+            let is_news =
+                !is_saved || draft.state().loss_of_writes(ino).is_some_and(|loss| !loss.is_reported);
+            draft.mark(ino, submit.lease, submit.id.run, Marking::Report)?;
+            Ok(if is_news { Err(Refusal::WritesLost) } else { Ok(Done::Applied) })
+        });
+        reported.await
     }
 
     /// Before a file gets a new name. Returns the step that keeps it from replacing another if it lacks writes.

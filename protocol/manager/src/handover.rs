@@ -40,17 +40,20 @@ impl Manager {
     ) -> Result<Visit<'_>, Redirect> {
         self.enrol(writer).await?;
         self.unblocked.wait_until(|| self.roll_called.get()).await;
-        let turn = self.write_tokens.take_turn(ino, Some(writer)).await;
         loop {
-            let rivals = self.rivals(ino, writer, mode);
-            if rivals.is_empty() {
-                break;
+            // Outside its turn, so that readers do not wait with it.
+            self.await_sweeps(ino).await;
+            let turn = self.write_tokens.take_turn(ino, Some(writer)).await;
+            while let rivals = self.rivals(ino, writer, mode)
+                && !rivals.is_empty()
+            {
+                self.recall(rivals).await;
             }
-            self.recall(rivals).await;
+            self.strike_off_absentees().await?;
+            if self.end_of_sweeps(ino).await.is_none() {
+                return Ok(turn);
+            }
         }
-        self.strike_off_absentees().await?;
-        self.await_sweeps(ino).await;
-        Ok(turn)
     }
 
     fn rivals(&self, ino: Ino, asker: LeaseId, mode: WriteMode) -> Holders {
@@ -157,12 +160,10 @@ impl Manager {
         }
         self.write_tokens.grant(ino, lease, grant);
         self.host().meters().add("manager_write_tokens", 1);
-        let mut granted = vec![grant.mode.token(ino)];
-        if grant.mode == WriteMode::Write {
-            self.keep(Token::Map(ino), lease, self.next_serial().count);
-            granted.push(Token::Map(ino));
-        }
-        granted
+        [grant.mode.token(ino)]
+            .into_iter()
+            .chain((grant.mode == WriteMode::Write).then_some(Token::Map(ino)))
+            .collect()
     }
 
     /// Enters a token that a node has by right, and that so cannot be withheld.
@@ -177,9 +178,6 @@ impl Manager {
 /// What a handover adds to a commit or a truncation of `ino`.
 pub(crate) fn draft_handover(draft: &mut Draft<'_>, submit: &Submit, ino: Ino) -> Result<(), Refusal> {
     let Some(handover) = submit.handover else { return Ok(()) };
-    if matches!(submit.change, Some(Change::SetAttr { set, .. }) if set.size == Some(0)) {
-        draft.clear_other_marks(ino, submit.lease);
-    }
     match handover {
         Handover::Take(_) => drop(draft.mark(ino, submit.lease, submit.id.run, Marking::Set(None))?),
         Handover::Part => draft.spare_pages(ino),

@@ -112,5 +112,6 @@ pub struct Recall {
 impl Request for Recall {
     const METHOD: Method = Method(Service::Client, 0);
     /// The tokens that the node goes on holding for its open files, of those recalled or, with no tokens, of the whole shard.
-    type Reply = Vec<Token>;
+    /// `None` if it is still saving a file, and is getting on with that. It must then be asked again.
+    type Reply = Option<Vec<Token>>;
 }

@@ -60,17 +60,19 @@ pub enum Handover {
 /// A change to the sender's mark on a file. A writer's token ends with its mark.
 #[derive(Debug, Clone, Copy, PartialEq, Eq, Serialize, Deserialize)]
 pub enum Marking {
-    /// It is about to write. It may have writes already, which have outlasted their token.
+    /// It may be about to write, or has a new lease. It may have writes already, which have outlasted their token.
     Set(Option<Basis>),
-    /// It has a new lease, and has lost nothing. A mark that has gone does not come back.
-    Renew,
     /// It has saved all that it wrote.
     Clear,
-    /// It has dropped writes. That does not count if its mark has gone and they were overtaken, since the file has then
-    /// been made anew.
+    /// It has dropped writes. That does not count if the file has been emptied since, or mended.
     Lost(Basis),
-    /// An `fsync` has said that the file may lack writes. Whoever writes it next is taken to be mending it.
+    /// For `fsync`. All holders save their writes, and the first report of a loss is refused. Whoever writes the file after
+    /// that is taken to be mending it.
     Report,
+    /// The same goes after a program has opened such a file for writing, as a job does that is resumed.
+    Reopen,
+    /// The node's earlier process has lost no writes, so its mark goes.
+    Adopt,
 }
 
 /// A [`Submit`] that may wait for other nodes' commits. A node works on only so many requests of each method at once, so

@@ -17,6 +17,8 @@ pub(crate) struct Contents {
     version: u64,
     /// The same, for the last change that did more than append.
     generation: u64,
+    /// The same, for the last change that left it empty.
+    emptying: u64,
     /// See [`Query::NoteSlow`](larkfs_meta::Query::NoteSlow).
     sweep_time: Duration,
 }
@@ -34,6 +36,10 @@ impl State<'_> {
         (changed_at <= basis.version).then_some(()).ok_or(Refusal::Overtaken)
     }
 
+    pub(crate) fn was_emptied_after(self, ino: Ino, version: u64) -> bool {
+        self.contents(ino).emptying > version
+    }
+
     pub fn sweep_time(self, ino: Ino) -> Duration {
         self.contents(ino).sweep_time
     }
@@ -44,7 +50,11 @@ impl Draft<'_> {
     pub(crate) fn note_new_contents(&mut self, attr: &Attr, mode: WriteMode) {
         let before = self.state().contents(attr.ino);
         let generation = if mode == WriteMode::Write { attr.version } else { before.generation };
-        self.put(keys::contents(attr.ino), &Contents { version: attr.version, generation, ..before });
+        let emptying = if attr.size == 0 { attr.version } else { before.emptying };
+        self.put(
+            keys::contents(attr.ino),
+            &Contents { version: attr.version, generation, emptying, ..before },
+        );
         self.effects.falsified.insert(Token::Map(attr.ino));
     }
 

@@ -42,26 +42,29 @@ impl Draft<'_> {
         let mut writers = self.state().writers(ino);
         let was_marked = writers.listed.iter().any(|it| it.id() == own.id());
         // An earlier process of the node will never come back for its mark.
-        let crashed = writers.listed.iter().filter(|it| it.lease.node == lease.node && it.run != run);
+        let crashed = writers
+            .listed
+            .iter()
+            .filter(|it| it.lease.node == lease.node && it.run != run && marking != Marking::Adopt);
         writers.loss = crashed.map(|it| it.mark).chain(writers.loss).min_by_key(|mark| mark.is_reported);
         writers.listed.retain(|it| it.lease.node != lease.node);
         match marking {
             Marking::Set(_) => writers.listed.push(own),
-            Marking::Renew | Marking::Report => writers.listed.extend(was_marked.then_some(own)),
+            Marking::Adopt | Marking::Report | Marking::Reopen => {
+                writers.listed.extend(was_marked.then_some(own))
+            }
+            Marking::Lost(basis) if self.state().was_emptied_after(ino, basis.version) => {}
             Marking::Lost(basis) if was_marked || self.state().check_basis(ino, basis).is_ok() => {
                 writers.loss = Some(LossMark::default())
             }
             Marking::Clear | Marking::Lost(_) => {}
         }
         self.change_writers(ino, |stored| *stored = writers);
-        if marking == Marking::Report {
-            self.change_marks(ino, |mark| Some(LossMark { is_reported: true, ..mark }));
+        match marking {
+            Marking::Report => self.change_marks(ino, |mark| Some(LossMark { is_reported: true, ..mark })),
+            Marking::Reopen => self.change_marks(ino, |mark| Some(LossMark { is_reopened: true, ..mark })),
+            _ => {}
         }
         Ok(attr)
-    }
-
-    /// The file has been emptied under `lease`, so what others have written to it no longer matters.
-    pub fn clear_other_marks(&mut self, ino: Ino, lease: LeaseId) {
-        self.change_writers(ino, |writers| writers.listed.retain(|it| it.lease == lease));
     }
 }

@@ -29,6 +29,8 @@ const EDITS_PER_BATCH_MAX: usize = WRITES_PER_COMMIT_MAX;
 const INLINE_FILE_BYTES_MAX: u64 = 16 * KIB as u64;
 /// A commit that is later than this after a `stat` has met a fault. Its true time then matters more than a stable one.
 const SHOWN_TIME_AGE_MAX: Duration = Duration::from_secs(2);
+/// A time that has been shown is committed unless a write comes this soon, so that it is hardly older than its commit.
+const SHOWN_TIME_COMMIT_DELAY: Duration = Duration::from_millis(20);
 
 pub(crate) enum Stage {
     Open,
@@ -388,6 +390,10 @@ impl Buffer {
         let shown @ (time, _) = self.shown_time.get().unwrap_or((time, now));
         self.shown_time.set(Some(shown));
         (attr.mtime, attr.ctime) = (time, attr.ctime.max(time));
+    }
+
+    pub fn shown_time_is_due_at(&self) -> Option<Instant> {
+        self.shown_time.get().filter(|_| !self.is_flushing_all()).map(|(_, at)| at + SHOWN_TIME_COMMIT_DELAY)
     }
 
     /// The time that the next commit must bear, if it is not free to choose.

@@ -6,12 +6,12 @@
 use std::cell::Cell;
 
 use larkfs_base::{Instant, LeaseId};
-use larkfs_meta::{Attr, WriteMode};
+use larkfs_meta::{Attr, Serial, WriteMode};
 
 /// What the node is in the middle of. Several tasks may be at each.
 #[derive(Clone, Copy)]
 pub(crate) enum Activity {
-    /// The file has been created, and has no handle yet.
+    /// The file is being opened for writing, and has no handle yet.
     Opening,
     AwaitingAppend,
     AwaitingWrite,
@@ -33,6 +33,9 @@ pub(crate) struct Tenure {
     token: Cell<Option<WriteMode>>,
     /// When the last token came that was asked for.
     granted_at: Cell<Instant>,
+    /// No earlier grant of the file's Write, Append or Map token counts.
+    recalled_at: Cell<Serial>,
+    has_missed_grant: Cell<bool>,
     /// The lease under which the mark was last set. It may have gone since, with an emptying.
     mark: Cell<Option<LeaseId>>,
     /// The latest [`Attr::version`] that has been seen under a token, and the size then.
@@ -41,9 +44,9 @@ pub(crate) struct Tenure {
     stranded_at: Cell<Option<u64>>,
     /// Writes that rested on this version have been dropped, and the manager has yet to hear.
     lost_at: Cell<Option<u64>>,
-    has_written: Cell<bool>,
-    /// Whether a program has vouched for the file since the last write, as with `close` or `fsync`.
-    is_finished: Cell<bool>,
+    /// From then on the file is whole once its writes are saved. A program has vouched for it, as with `close` or `fsync`, or
+    /// it is a log that has come to rest.
+    finished_at: Cell<Option<Instant>>,
     activities: [Cell<usize>; Activity::Parting as usize + 1],
 }
 
@@ -87,6 +90,20 @@ impl Tenure {
         self.granted_at.get()
     }
 
+    pub fn note_recall(&self, serial: Serial) {
+        self.recalled_at.update(|last| last.max(serial));
+    }
+
+    /// Whether a grant that was asked for has come before its recall.
+    pub fn admit_grant(&self, serial: Serial) -> bool {
+        self.has_missed_grant.set(serial <= self.recalled_at.get());
+        !self.has_missed_grant()
+    }
+
+    pub fn has_missed_grant(&self) -> bool {
+        self.has_missed_grant.get()
+    }
+
     pub fn drop_token(&self) {
         self.token.set(None);
     }
@@ -97,7 +114,6 @@ impl Tenure {
 
     pub fn note_marked(&self, lease: LeaseId) {
         self.mark.set(Some(lease));
-        self.has_written.set(true);
     }
 
     pub fn note_unmarked(&self) {
@@ -105,16 +121,16 @@ impl Tenure {
         self.drop_token();
     }
 
-    pub fn has_written(&self) -> bool {
-        self.has_written.get()
+    pub fn finished_at(&self) -> Option<Instant> {
+        self.finished_at.get()
     }
 
-    pub fn is_finished(&self) -> bool {
-        self.is_finished.get()
+    pub fn finish_at(&self, time: Instant) {
+        self.finished_at.set(Some(time));
     }
 
     pub fn set_finished(&self, is_finished: bool) {
-        self.is_finished.set(is_finished);
+        self.finished_at.set(is_finished.then(Instant::default));
     }
 
     pub fn note_seen(&self, attr: &Attr) {
@@ -159,7 +175,6 @@ impl Tenure {
     /// The token goes with the mark that is about to become a loss.
     pub fn note_loss(&self) {
         self.lost_at.set(Some(self.basis()));
-        self.has_written.set(false);
         self.drop_token();
     }
 

@@ -13,9 +13,8 @@ impl Reader {
         let opened = self.files.opened(handle)?;
         let file = opened.file();
         self.session.acquire_map(file).await?;
-        if !file.has_had_pages.replace(true) && file.tenure.has_written() {
-            self.writer.start_committer(file);
-        }
+        file.has_had_pages.set(true);
+        let _or_they_show_where_they_would_land = self.place_appends(file, 0).await;
         self.read_pages(handle, offset, len).await
     }
 

@@ -30,14 +30,12 @@ impl Session {
         for &handle in file.handles.borrow().iter() {
             let Ok(opened) = self.0.files.opened(handle) else { continue };
             let locker = opened.locker.get().filter(|_| error == Error::LockLost);
+            let may_have_written = opened.access == Access::ReadWrite && file.has_had_pages.get()
+                || dropped.iter().chain(&file.buffer.borrow().batches).any(|it| it.handles.contains(&handle));
             // A program that only waits for the lock has relied on nothing. Many a script would go on without it if that failed.
-            let only_waits = locker.is_some_and(|it| file.locks.borrow().has_nothing_of(it, handle))
-                && !(opened.access == Access::ReadWrite && file.has_had_pages.get())
-                && !dropped
-                    .iter()
-                    .chain(&file.buffer.borrow().batches)
-                    .any(|it| it.handles.contains(&handle));
-            if (opened.access.can_write() || locker.is_some()) && !only_waits {
+            let only_waits = locker.is_some_and(|it| file.locks.borrow().has_nothing_of(it, handle));
+            let is_spared = !may_have_written && (only_waits || error == Error::NoSpace);
+            if (opened.access.can_write() || locker.is_some()) && !is_spared {
                 opened.fail(error);
             }
         }
@@ -56,7 +54,11 @@ impl Session {
         tracing::warn!(ino = %file.ino, "writes to a file have failed: {error}");
         self.host().meters().add("client_writes_failed", 1);
         file.tenure.note_loss();
-        // An unlock may be the only call of theirs that can still fail.
+        self.fail_next_unlocks(file, users);
+    }
+
+    /// An unlock may be the only call that can still tell these users of a loss.
+    pub fn fail_next_unlocks(&self, file: &File, users: &BTreeSet<User>) {
         for locked in self.0.files.all() {
             for holding in locked.locks.borrow_mut().all_mut() {
                 holding.has_dropped_writes |= locked.ino == file.ino || holding.user.is_among(users);

@@ -7,15 +7,16 @@ use std::rc::Rc;
 use std::time::Duration;
 
 use larkfs_base::Ino;
-use larkfs_meta::{Answer, Fact, Purpose, Query, Token};
+use larkfs_meta::{Answer, Fact, Purpose, Query, Serial, Token, WriteMode};
 
 use super::Session;
 use crate::Result;
+use crate::files::buffer::Batch;
 use crate::files::{Activity, File};
 
 /// A token that was asked for is kept at least this long, or nodes that take turns at a file might never get to use it.
 const TENURE_MIN: Duration = Duration::from_millis(5);
-/// A recall may overtake the grant that it is for. It may also come before that grant is made, and so waits only this long.
+/// Once a recall has overtaken the grant that it was for, the next one waits this long for its grant, which may not exist.
 const OVERTAKEN_GRANT_WAIT: Duration = Duration::from_millis(50);
 /// The token is withheld only while a change to the file is under way.
 const ASK_AGAIN_PAUSE: Duration = Duration::from_millis(2);
@@ -70,12 +71,13 @@ impl Session {
     }
 
     /// Does what the recall of `tokens` asks of an open file. Returns whether its writes are saved, if they were asked for.
-    pub(super) async fn yield_file(&self, file: &Rc<File>, tokens: &[Token]) -> bool {
+    pub(super) async fn yield_file(&self, file: &Rc<File>, tokens: &[Token], serial: Serial) -> bool {
         let ino = file.ino;
         let is_writer_recalled = tokens.iter().any(|it| it.ino() == ino && it.write_mode().is_some());
         let is_map_recalled = tokens.contains(&Token::Map(ino));
         if is_writer_recalled || is_map_recalled {
             self.await_end_of_tenure(file, is_writer_recalled, is_map_recalled).await;
+            file.tenure.note_recall(serial);
             self.give_up(file, is_writer_recalled, is_map_recalled).await;
             // The recall of the gate may have begun a drop of its own.
             file.changed.wait_until(|| !is_map_recalled || !file.is_giving_up_map()).await;
@@ -83,6 +85,7 @@ impl Session {
             // The pages are about to be out of date, so none may be filled from this instant on.
             let (session, open, dropping) =
                 (self.clone(), self.0.files.count_open(ino), file.begin(Activity::DroppingPages));
+            file.tenure.note_recall(serial);
             self.let_go_of_map(ino);
             self.host().spawn(async move {
                 session.give_up(&open.file, false, true).await;
@@ -90,6 +93,7 @@ impl Session {
             });
         } else if tokens.contains(&Token::Unsaved(ino)) {
             self.collect_stores(ino).await;
+            file.await_verdict().await;
             let saved = file.save().await;
             file.await_loss_told().await;
             return saved.is_ok();
@@ -103,7 +107,7 @@ impl Session {
             of_writer && tenure.is(Activity::AskingToWrite) && tenure.token().is_none()
                 || of_map && tenure.is(Activity::AskingToMap) && !self.has_map(file.ino)
         };
-        let arrived = file.changed.wait_until(|| !is_on_its_way());
+        let arrived = file.changed.wait_until(|| !tenure.has_missed_grant() || !is_on_its_way());
         let _or_it_was_not_sent = self.host().timeout(OVERTAKEN_GRANT_WAIT, arrived).await;
         if tenure.granted_at() + TENURE_MIN > self.host().now() {
             self.host().sleep_until(tenure.granted_at() + TENURE_MIN).await;
@@ -114,8 +118,10 @@ impl Session {
         let (ino, tenure) = (file.ino, &file.tenure);
         // Their stores may be waiting for the very token that is being recalled.
         let map = map && !tenure.is(Activity::DroppingOldPages);
-        let _parting =
-            (map && !tenure.is_stranded() && self.covers_pages(file)).then(|| file.begin(Activity::Parting));
+        // Appends may be in line behind stores, for which an appender has no other way.
+        let may_part =
+            (map || writing && self.has_map(ino)) && !tenure.is_stranded() && self.covers_pages(file);
+        let _parting = may_part.then(|| file.begin(Activity::Parting));
         let _paused = match self.0.files.is_open_for_writing(file) {
             true => Some(self.0.kernel.pause_writes(ino).await),
             false => None,
@@ -128,9 +134,14 @@ impl Session {
                 self.0.kernel.drop_pages(ino).await;
             }
         }
-        let may_commit = || file.may_commit() && (writing || file.buffer.borrow().mode() > tenure.token());
-        while may_commit() && !file.buffer.borrow().batches.is_empty() {
-            if file.save_while(may_commit).await != Some(Ok(())) {
+        // Appends go with the pages too. They may have been shown in their places, so no other's must come before them.
+        let is_due = |batch: &Batch| {
+            (writing || map) && (batch.stores().is_none() || map || tenure.token() == Some(WriteMode::Write))
+        };
+        let may_commit = || file.may_commit();
+        while may_commit() && file.buffer.borrow().batches.iter().any(is_due) {
+            // Stores may go on coming for as long as the pages stay.
+            if file.save_while(may_commit).await != Some(Ok(())) || !map {
                 break;
             }
         }
@@ -139,7 +150,12 @@ impl Session {
             file.changed.wait_until(|| tenure.token().is_none() || !file.is_committing()).await;
             tenure.drop_token();
         }
-        if file.buffer.borrow().has_accepted() && file.buffer.borrow().mode() > tenure.token() {
+        let is_covered = |batch: &Batch| {
+            batch.is_tentative
+                || Some(batch.mode()) <= tenure.token()
+                || batch.stores().is_some() && !map && self.covers_pages(file)
+        };
+        if tenure.is(Activity::DroppingOldPages) || !file.buffer.borrow().batches.iter().all(is_covered) {
             tenure.strand();
         }
     }

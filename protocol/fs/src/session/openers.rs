@@ -9,9 +9,9 @@
 use std::time::Duration;
 
 use larkfs_base::Ino;
-use larkfs_meta::{Attr, Found, ListOpen, Purpose, Query, WhichOpen};
+use larkfs_meta::{Attr, Change, Found, ListOpen, Marking, Purpose, Query, WhichOpen};
 
-use super::{Session, inode_in};
+use super::{Order, Session, inode_in};
 use crate::Result;
 use crate::files::Open;
 
@@ -19,16 +19,28 @@ use crate::files::Open;
 const CREATION_WAIT: Duration = Duration::from_millis(500);
 
 impl Session {
-    /// Makes sure that a file which is counted as open was not deleted before that. Also says if it is [busy](Found::Busy).
-    pub async fn confirm_open(&self, open: &Open) -> Result<(Attr, bool)> {
+    /// Makes sure that a file which is counted as open was not deleted before that. Also says if it is [busy](Found::Opened).
+    pub async fn confirm_open(&self, open: &Open, may_write: bool) -> Result<(Attr, bool)> {
         let ino = open.file.ino;
-        let must_ask = self.0.tokens.borrow().must_ask_to_open(ino);
+        // No token covers the marks.
+        let must_ask = may_write || self.0.tokens.borrow().must_ask_to_open(ino);
         if let Some(view) = self.cached_inode(ino, None).filter(|view| view.attr.nlink > 0 && !must_ask) {
             return Ok((view.attr, false));
         }
-        let answer = self.ask(Query::Inode { ino, from: 0, purpose: Purpose::OpenToMap }).await;
-        let is_busy = answer.outcome == Ok(Found::Busy);
+        let answer = self.ask(Query::Inode { ino, from: 0, purpose: Purpose::OpenToMap { may_write } }).await;
+        if let Ok(Found::Opened { lacks_writes: true, .. }) = answer.outcome {
+            self.amend_marks(ino, Marking::Reopen).await?;
+        }
+        let is_busy = matches!(answer.outcome, Ok(Found::Opened { is_busy: true, .. }));
         Ok((inode_in(answer, ino)?.attr, is_busy))
+    }
+
+    /// For a marking that need not keep its place among the file's commits.
+    pub async fn amend_marks(&self, ino: Ino, marking: Marking) -> Result<()> {
+        let (session, order) =
+            (self.clone(), Order::new(ino.shard(), Change::Mark { ino, marking }, Vec::new()));
+        let submit = async move |waiter| session.submit(Order { waiter: Some(waiter), ..order }).await;
+        Ok(self.run_for_caller(submit).await.outcome.map(drop)?)
     }
 
     pub(super) async fn answer_which_open(self, WhichOpen(mut inos): WhichOpen) -> Vec<Ino> {

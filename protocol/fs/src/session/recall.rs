@@ -3,6 +3,7 @@
 //! An open file keeps its pages and its writer's token through all of that but their own recall and the end of the lease.
 
 use std::collections::BTreeMap;
+use std::time::Duration;
 
 use futures::FutureExt;
 use futures::channel::oneshot;
@@ -10,16 +11,30 @@ use larkfs_base::{Ino, ShardId};
 use larkfs_host::Work;
 use larkfs_meta::{Answer, Recall, Serial, Term, Token};
 
-use super::Session;
 use super::tokens::{Held, Ticket};
-use crate::files::File;
+use super::{RecallAnswer, Session};
+use crate::files::{Activity, File};
 
 /// A node may hold a hundred thousand tokens. Letting go of them all in one step would hold its lock for too long.
 const TOKENS_PER_STEP_MAX: usize = 512;
+/// A full buffer on a slow link takes longer to save than a manager waits for a holder that says nothing.
+const PROGRESS_REPORT_PERIOD: Duration = Duration::from_secs(2);
 
 impl Session {
     pub(super) fn learn<T>(&self, call: Ticket, answer: &Answer<T>) -> Vec<Token> {
-        let granted = self.0.tokens.borrow_mut().learn(call, answer, self.host().now());
+        // Nodes that take turns at a file are always asking for it when its recall comes, and must not distrust that answer.
+        let is_current = |token: &Token| match *token {
+            Token::Map(ino) | Token::Append(ino) | Token::Write(ino) => self
+                .0
+                .files
+                .file(ino)
+                .filter(|file| {
+                    file.tenure.is(Activity::AskingToWrite) || file.tenure.is(Activity::AskingToMap)
+                })
+                .map(|file| file.tenure.admit_grant(answer.serial)),
+            _ => None,
+        };
+        let granted = self.0.tokens.borrow_mut().learn(call, answer, self.host().now(), is_current);
         self.note_versions(answer);
         if self.0.tokens.borrow().is_over_bound() && !self.0.evicting.replace(true) {
             self.host().spawn(self.clone().evict());
@@ -59,20 +74,31 @@ impl Session {
 
     /// A manager repeats a recall for as long as it has no answer. The copies share the first one's answer. If each gave
     /// the kernel more to do, a machine that had once fallen behind would never catch up.
-    pub(super) async fn answer_recall(self, recall: Recall) -> Vec<Token> {
-        let id = (recall.shard, recall.serial);
-        let first = self.0.recalls_in_hand.borrow().get(&id).cloned();
-        if let Some(first) = first
-            && let Ok(kept) = first.await
-        {
-            return kept;
+    pub(super) async fn answer_recall(self, recall: Recall) -> Option<Vec<Token>> {
+        let file = recall.tokens.last().and_then(|token| self.0.files.file(token.ino()));
+        let progress = || file.as_ref().map(|file| (file.segments_stored.get(), file.commits.get()));
+        let (before, mut answer) = (progress(), self.answer_to(recall));
+        loop {
+            match self.host().timeout(PROGRESS_REPORT_PERIOD, &mut answer).await {
+                Ok(kept) => return kept.ok(),
+                Err(_) if progress() != before => return None,
+                Err(_) => {}
+            }
         }
-        let (tell_copies, answer) = oneshot::channel();
-        self.0.recalls_in_hand.borrow_mut().insert(id, answer.shared());
-        let kept = self.obey_recall(recall).await;
-        self.0.recalls_in_hand.borrow_mut().remove(&id);
-        let _there_may_be_none = tell_copies.send(kept.clone());
-        kept
+    }
+
+    fn answer_to(&self, recall: Recall) -> RecallAnswer {
+        let (id, session) = ((recall.shard, recall.serial), self.clone());
+        let begin = || {
+            let (tell_copies, answer) = oneshot::channel();
+            self.host().spawn(async move {
+                let kept = session.obey_recall(recall).await;
+                session.0.recalls_in_hand.borrow_mut().remove(&id);
+                let _there_may_be_none = tell_copies.send(kept);
+            });
+            answer.shared()
+        };
+        self.0.recalls_in_hand.borrow_mut().entry(id).or_insert_with(begin).clone()
     }
 
     async fn obey_recall(&self, recall: Recall) -> Vec<Token> {
@@ -84,7 +110,7 @@ impl Session {
             .iter()
             .rfind(|it| !matches!(it, Token::Inode(_)))
             .and_then(|it| self.0.files.file(it.ino()))
-            && !self.yield_file(&file, &tokens).await
+            && !self.yield_file(&file, &tokens, serial).await
         {
             kept.push(Token::Unsaved(file.ino));
         }
@@ -136,6 +162,9 @@ impl Session {
                 self.keep_pages(ino, &held);
             }
             let last_serial = self.with_shard(token.ino().shard(), |state| state.last_serial);
+            if let Token::Map(ino) = token {
+                self.0.files.file(ino).inspect(|file| file.tenure.note_recall(held.serial.max(last_serial)));
+            }
             were_held.push((token, held.serial.max(last_serial)));
         }
         were_held

@@ -171,10 +171,19 @@ impl Tokens {
         *bytes <= LISTING_BYTES_MAX
     }
 
-    /// Takes the tokens of an answer, with their facts, and says which it took.
-    pub fn learn<T>(&mut self, call: Ticket, answer: &Answer<T>, now: Instant) -> Vec<Token> {
+    /// Takes the tokens of an answer, with their facts, and says which it took. `is_current` may know better than this table
+    /// whether a grant has been overtaken.
+    pub fn learn<T>(
+        &mut self,
+        call: Ticket,
+        answer: &Answer<T>,
+        now: Instant,
+        is_current: impl Fn(&Token) -> Option<bool>,
+    ) -> Vec<Token> {
         let mut granted = answer.tokens.clone();
-        granted.retain(|token| self.let_go.get(token).is_none_or(|&last| last < call));
+        granted.retain(|token| {
+            is_current(token).unwrap_or_else(|| self.let_go.get(token).is_none_or(|&last| last < call))
+        });
         granted.sort();
         // A writer's token is kept with its file.
         for token in granted.iter().filter(|it| !matches!(it, Token::Times(_)) && it.write_mode().is_none()) {

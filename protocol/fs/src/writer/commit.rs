@@ -110,14 +110,13 @@ impl Writer {
         let mtime = file.buffer.borrow().shown_time(host.now()).unwrap_or(host.wall_clock());
         let (then, caller) = call.map_or((None, None), |call| (call.set, call.caller.clone()));
         let change = Change::Commit { ino, writes, mtime, revoke, then, is_last, skips_wait: false };
-        let unused = (is_last && !self.files.may_have_pages(ino)).then_some(Token::Map(ino));
         let order = Order {
             only_under: Some(lease),
             handover: Some(if is_parting { Handover::Part } else { Handover::Keep }),
             time: then.is_none().then_some(mtime),
             caller,
             waiter,
-            ..Order::new(ino.shard(), change, [Token::Inode(ino)].into_iter().chain(unused).collect())
+            ..Order::new(ino.shard(), change, vec![Token::Inode(ino)])
         };
         let outcome = self.session.submit(order).await.outcome;
         self.dirty.lacks_metadata_room.set(outcome == Err(Refusal::NoSpace));

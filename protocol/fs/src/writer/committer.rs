@@ -77,23 +77,27 @@ impl Writer {
         match tenure.mark() {
             Some(_) if first.is_none() && self.is_done_with(file) => Step::Mark(Marking::Clear),
             Some(lease) if !tenure.is_stranded() && self.session.lease().is_some_and(|it| it != lease) => {
-                Step::Mark(Marking::Renew)
+                Step::Mark(Marking::Set(None))
             }
+            None if self.may_change_unseen(file) => Step::Mark(Marking::Set(None)),
             None if first.is_none() && tenure.wanted().is_none() => Step::End,
-            _ => Step::Wait(seal_time.into_iter().chain(commit_time).min()),
+            _ => {
+                let finish_time = tenure.finished_at().filter(|&time| time > self.session.host().now());
+                Step::Wait([seal_time, commit_time, finish_time].into_iter().flatten().min())
+            }
         }
     }
 
-    /// Drops what must not wait, and seals the open batch if that is due. Otherwise returns when it will be.
+    /// Drops what must not wait, and seals the open batch if that is due. Returns when it must be called again.
     fn tidy(&self, file: &Rc<File>) -> Option<Instant> {
         self.session.sync_lease();
         if file.buffer.borrow_mut().take_back() {
             file.note_change();
         }
+        // Room may be hours in coming, and nobody is left to want the writes then.
+        let stuck = file.buffer.borrow().stuck().filter(|_| !self.files.has_author_of_writes(file));
+        stuck.inspect(|&error| self.session.fence(file, error));
         if !self.files.is_open_for_writing(file) {
-            // Room may be hours in coming, and nobody is left to want the writes then.
-            let stuck = file.buffer.borrow().stuck();
-            stuck.inspect(|&error| self.session.fence(file, error));
             file.buffer.borrow_mut().begin_flush();
         }
         // Time in which the node was away does not count.
@@ -103,16 +107,18 @@ impl Writer {
                 .iter_mut()
                 .for_each(|it| *it = self.session.host().now() + NEXT_PIECE_WAIT);
         }
-        let seal_time = file
-            .buffer
-            .borrow_mut()
-            .open_batch()
-            .map(|it| it.seal_time.max(it.awaits_piece_until.unwrap_or_default()))?;
-        if seal_time > self.session.host().now() && !file.buffer.borrow().is_flushing_all() {
-            return Some(seal_time);
+        let (mut buffer, now) = (file.buffer.borrow_mut(), self.session.host().now());
+        let whole_at = buffer.open_batch().and_then(|it| it.awaits_piece_until).unwrap_or_default();
+        let flush_time = buffer.shown_time_is_due_at().map(|time| time.max(whole_at));
+        if flush_time.is_some_and(|time| time <= now) {
+            buffer.begin_flush();
         }
-        self.seal(file);
-        None
+        let seal_time = buffer.open_batch().map(|it| it.seal_time.max(whole_at));
+        if buffer.is_flushing_all() || seal_time.is_some_and(|time| time <= now) {
+            drop(buffer);
+            self.seal(file);
+        }
+        flush_time.into_iter().chain(seal_time).filter(|&time| time > now).min()
     }
 
     /// When the first batches should be merged or committed, if they can be.
@@ -136,24 +142,27 @@ impl Writer {
 
     fn token_to_ask_for(&self, file: &File) -> Option<WriteMode> {
         let (tenure, buffer) = (&file.tenure, file.buffer.borrow());
-        // The program may have closed its descriptor, and only then begun to fill its mapping.
-        let may_store = tenure.has_written() && tenure.mark().is_none() && self.files.may_have_stores(file);
-        let wanted = tenure.wanted().max(may_store.then_some(WriteMode::Write));
+        let wanted = tenure.wanted();
         // Writes that have nowhere to go would only take the file away from its readers again.
         let is_futile =
             buffer.batches.front().is_some_and(|first| first.stuck.is_some() && first.is_saving());
         let mode = wanted.max(buffer.mode()).filter(|_| wanted.is_some() || !is_futile)?;
-        let is_recalled = tenure.is(Activity::Returning) || file.may_part();
-        (!is_recalled && (tenure.token() < Some(mode) || tenure.is_stranded())).then_some(mode)
+        (!file.is_recalled() && (tenure.token() < Some(mode) || tenure.is_stranded())).then_some(mode)
+    }
+
+    /// No request tells of a store to a mapping, or even of the mapping.
+    fn may_change_unseen(&self, file: &File) -> bool {
+        file.tenure.is(Activity::Opening) || !self.files.mappers(file).is_empty()
     }
 
     /// Whether the token and the mark should go once the buffer is empty.
     pub(super) fn is_done_with(&self, file: &File) -> bool {
         let tenure = &file.tenure;
         tenure.wanted().is_none()
-            && !tenure.is(Activity::Opening)
             && !tenure.is_stranded()
-            && !self.files.may_have_stores(file)
-            && (tenure.is_finished() || self.is_stopping() || !self.files.is_open_for_writing(file))
+            && !self.may_change_unseen(file)
+            && (tenure.finished_at().is_some_and(|time| time <= self.session.host().now())
+                || self.is_stopping()
+                || !self.files.is_open_for_writing(file))
     }
 }

@@ -18,7 +18,7 @@ use crate::files::buffer::Merged;
 use crate::files::edit::Edit;
 use crate::files::stores::{StoredPage, Stores};
 use crate::reader::Plan;
-use crate::{Error, Place, Result};
+use crate::{Access, Error, Place, Result};
 
 /// More than this is compared outside the node's lock.
 const COMPARED_IN_PLACE_BYTES_MAX: usize = 16 * KIB;
@@ -32,6 +32,8 @@ impl Writer {
         assert!(old.as_ref().is_none_or(|old| old.len() == new.len()));
         let (host, file) = (self.session.host(), self.files.file(ino).ok_or(Error::BadHandle)?);
         if !self.files.may_be_mapped_for_writing(ino) {
+            let failed = self.files.handles_of(&file).into_iter().filter(|it| it.access == Access::ReadWrite);
+            self.session.fail_next_unlocks(&file, &failed.filter_map(|it| it.user).collect());
             return Err(Error::WritesLost);
         }
         // The kernel does not say who has stored. It was somebody who has the file open for reading and writing.
@@ -39,7 +41,8 @@ impl Writer {
             self.session.sync_lease();
             let mappers = self.files.mappers(&file);
             mappers.iter().try_for_each(|opened| self.session.check_user(opened.user))?;
-            if mappers.is_empty() { Err(Error::WritesLost) } else { Ok(mappers) }
+            let checks = mappers.iter().map(|opened| file.check_no_lost_lock(opened.locker.get()));
+            checks.reduce(Result::or).unwrap_or(Err(Error::WritesLost)).map(|()| mappers)
         };
         let buffered = async {
             if offset.saturating_add(new.len() as u64) > FILE_BYTES_MAX {

@@ -41,7 +41,10 @@ impl Writer {
         file.note_write();
         {
             let mut buffer = file.buffer.borrow_mut();
-            edits.into_iter().for_each(|edit| _ = buffer.push(edit, now));
+            for edit in edits {
+                file.note_edit(&edit, now);
+                buffer.push(edit, now);
+            }
             let batch = buffer.begin_batch(now);
             (batch.is_tentative, batch.call, batch.revoke) = (true, Rc::downgrade(&call), revoke);
             batch.users.extend(user);

@@ -63,7 +63,7 @@ impl Writer {
         let basis = tenure.is_stranded().then(|| Basis { version: tenure.basis(), mode: strictness });
         let order = Order::new(ino.shard(), Change::Mark { ino, marking: Marking::Set(basis) }, Vec::new());
         let order = Order { only_under: Some(lease), handover: Some(Handover::Take(mode)), ..order };
-        let answer = self.session.submit_unless(order, file.until_parting()).await;
+        let answer = self.session.submit_unless(order, file.until_recall_needs_commit()).await;
         match answer.outcome {
             Ok(Done::Inode(attr)) => {
                 self.note_taken(file, lease, &attr, &answer);
@@ -88,7 +88,9 @@ impl Writer {
     async fn ask_again(&self, file: &File, mode: WriteMode) -> bool {
         let ino = file.ino;
         let asked = pin!(self.session.ask(Query::Inode { ino, from: 0, purpose: Purpose::Write(mode) }));
-        let Either::Left((answer, _)) = select(asked, pin!(file.until_parting())).await else { return true };
+        let Either::Left((answer, _)) = select(asked, pin!(file.until_recall_needs_commit())).await else {
+            return true;
+        };
         let is_granted = answer.tokens.contains(&mode.token(ino));
         let Some(view) = inode_in(answer, ino).ok().filter(|_| is_granted) else { return false };
         file.tenure.note_seen(&view.attr);
@@ -107,19 +109,29 @@ impl Writer {
         self.start_committer(file);
     }
 
+    /// Before a file is opened in a way that lets a program store to it. The mark stays until the result is dropped.
+    pub async fn mark_for_opener(&self, file: &Rc<File>) -> impl Drop + use<> {
+        let (tenure, opening) = (&file.tenure, file.begin(Activity::Opening));
+        self.start_committer(file);
+        let is_going = || tenure.is(Activity::Returning) || tenure.untold_loss().is_some();
+        file.changed.wait_until(|| tenure.mark().is_some() && !is_going()).await;
+        opening
+    }
+
     /// A refusal means that the file has gone, or that no manager can answer.
-    pub(super) async fn send_mark(&self, file: &File, marking: Marking) {
+    pub(super) async fn send_mark(&self, file: &Rc<File>, marking: Marking) {
         let Some(lease) = self.lease_or_wait().await else { return };
         let (ino, tenure) = (file.ino, &file.tenure);
-        if marking != Marking::Renew {
+        let _returning = (marking != Marking::Set(None)).then(|| {
             tenure.drop_token();
-        }
+            file.begin(Activity::Returning)
+        });
         let order = Order::new(ino.shard(), Change::Mark { ino, marking }, Vec::new());
         let order = Order { only_under: Some(lease), handover: Some(Handover::Keep), ..order };
         match (self.session.submit(order).await.outcome, marking) {
             (Ok(Done::Withdrawn), _) => {}
             (_, Marking::Lost(basis)) => tenure.note_loss_told(basis.version),
-            (_, Marking::Renew) => tenure.note_marked(lease),
+            (_, Marking::Set(_)) => tenure.note_marked(lease),
             _ => tenure.note_unmarked(),
         }
         file.changed.notify();
@@ -138,8 +150,11 @@ impl Writer {
         tenure.set_finished(true);
         file.changed.notify();
         let saved = self.commit_writes(file.ino).await;
+        // After the last handle has gone, the mark goes in the background, so that a `rename` does not wait for it.
+        let is_to_be_cleared =
+            || self.is_done_with(file) && (self.files.is_open_for_writing(file) || self.is_stopping());
         let is_true = || match tenure.mark() {
-            Some(lease) if saved.is_ok() => self.session.lease() == Some(lease) && !self.is_done_with(file),
+            Some(lease) if saved.is_ok() => self.session.lease() == Some(lease) && !is_to_be_cleared(),
             _ => true,
         };
         file.changed.wait_until(is_true).await;

@@ -1,0 +1,253 @@
+//! Who waits for whom, as a file passes between its writers and its readers.
+
+use std::time::Duration;
+
+use larkfs_base::{Bytes, Ino, MIB};
+use larkfs_fs::{Access, Place, SetAttr, WriteMode};
+
+use crate::cluster::{LEASE_ENDS, Shorthand, Workstation, cluster, manager_and_others, noise, time_of};
+
+const ROOT: Ino = Ino::ROOT;
+/// Far less than a lease.
+const NO_WAIT: Duration = Duration::from_millis(100);
+
+fn is_busy(ws: &Workstation, ino: Ino) -> bool {
+    let handle = ws.open(ino, Access::Read);
+    ws.run(async move |fs| (fs.is_busy(handle), fs.release(handle)).0)
+}
+
+/// `stat`, `ls -l` and `cat`. Returns the size that they all give.
+fn look(ws: &Workstation, ino: Ino) -> u64 {
+    let sizes = ws.run(async move |fs| {
+        fs.readdir(fs.opendir(ROOT).await.unwrap(), 0, 10).await.unwrap();
+        [fs.getattr(ino).await.unwrap().size, fs.lookup(ROOT, b"scene").await.unwrap().unwrap().size]
+    });
+    assert_eq!(sizes, [ws.contents(ino).len() as u64; 2]);
+    sizes[0]
+}
+
+#[test]
+fn looking_neither_disturbs_a_writer_nor_waits_for_a_dead_one() {
+    let (world, ws) = cluster(1, 8);
+    let ino = ws[0].save(ROOT, "scene", "old".into());
+    let [writer, viewer, ..] = manager_and_others(&ws, ino).1[..] else { unreachable!() };
+    let handle = writer.open(ino, Access::Write);
+    writer.write(handle, Place::At(3), "new").unwrap();
+    let recalls = writer.count("client_recalls");
+    assert_eq!(look(viewer, ino), 3);
+    world.run_for(Duration::from_millis(1100));
+    assert_eq!((look(viewer, ino), writer.count("client_recalls")), (6, recalls));
+    writer.write(handle, Place::At(6), "lost").unwrap();
+    writer.computer.lose_power();
+    assert!(time_of(&world, || assert_eq!(look(viewer, ino), 6)) < NO_WAIT);
+}
+
+#[test]
+fn a_writer_does_not_wait_for_a_dead_node_that_has_only_looked() {
+    let (world, ws) = cluster(2, 8);
+    let ino = ws[0].save(ROOT, "scene", "old".into());
+    let [writer, viewer, ..] = manager_and_others(&ws, ino).1[..] else { unreachable!() };
+    let handle = writer.open_emptied(ino);
+    viewer.run(async move |fs| fs.lookup(ROOT, b"scene").await.and(fs.getattr(ino).await)).unwrap();
+    viewer.computer.lose_power();
+    assert!(
+        time_of(&world, || writer.write(handle, Place::At(0), "new").and(writer.close(handle)).unwrap())
+            < NO_WAIT
+    );
+}
+
+#[test]
+fn a_large_save_by_rename_takes_three_changes_and_no_wait_for_a_dead_writer_beside_it() {
+    let (world, ws) = cluster(3, 14);
+    let [artist, render, ..] = manager_and_others(&ws, ROOT).1[..] else { unreachable!() };
+    let frame = artist.save(ROOT, "frame", Bytes::new());
+    let save = || {
+        let submits = artist.count("client_submits");
+        artist.save(ROOT, "scene.new", noise(1, 50_000_000));
+        artist.rename("scene.new", "scene").unwrap();
+        assert_eq!(artist.count("client_submits") - submits, 3);
+    };
+    let usual = time_of(&world, save);
+    render.write(render.open(frame, Access::Write), Place::At(0), "half").unwrap();
+    render.computer.lose_power();
+    let took = time_of(&world, save);
+    assert!(took < usual + Duration::from_millis(500), "{took:?} against {usual:?}");
+}
+
+#[test]
+fn a_file_is_busy_while_it_is_written_and_for_a_while_after_a_change_in_place() {
+    let (world, ws) = cluster(4, 5);
+    let ino = ws[0].save(ROOT, "scene", "old".into());
+    assert!(!is_busy(&ws[1], ino), "a new file is quiet once it is closed");
+    let handle = ws[0].open(ino, Access::Write);
+    ws[0].write(handle, Place::End, "line").unwrap();
+    assert_eq!([0, 1].map(|node| is_busy(&ws[node], ino)), [false, true]);
+    ws[0].close(handle).unwrap();
+    assert!(is_busy(&ws[1], ino));
+    world.run_for(Duration::from_secs(4));
+    assert!(!is_busy(&ws[1], ino));
+    let handle = ws[0].open_emptied(ino);
+    ws[0].write(handle, Place::At(0), "anew").and(ws[0].close(handle)).unwrap();
+    assert!(!is_busy(&ws[1], ino), "so is one that has been made anew");
+}
+
+#[test]
+fn a_mapping_shows_a_writers_unsaved_bytes_and_is_dropped_before_its_next_write() {
+    let (_world, ws) = cluster(5, 5);
+    let ino = ws[0].save(ROOT, "scene", "old".into());
+    let (writer, mapped) = (ws[3].open(ino, Access::Write), ws[4].open(ino, Access::Read));
+    for text in ["one", "two"] {
+        ws[3].write(writer, Place::At(0), text).unwrap();
+        assert_eq!(ws[4].fill(ino, mapped), Ok(text.into()));
+    }
+}
+
+#[test]
+fn appenders_recall_nothing_from_each_other_and_do_not_wait_for_a_dead_one() {
+    let (world, ws) = cluster(6, 9);
+    let ino = ws[0].save(ROOT, "log", Bytes::new());
+    let others = manager_and_others(&ws, ino).1;
+    let handles = Vec::from_iter(others.iter().map(|it| it.open(ino, Access::Write)));
+    let append = |node: usize| others[node].write(handles[node], Place::End, "line").unwrap();
+    for (appender, &handle) in others.iter().zip(&handles).take(3) {
+        appender.run(async move |fs| fs.acquire_write(handle, WriteMode::Append).await).unwrap();
+    }
+    (0..3).chain(0..3).for_each(append);
+    others[0].computer.lose_power();
+    let commits = || others[1..].iter().map(|it| it.count("client_commits")).sum::<u64>();
+    assert!(time_of(&world, || (1..4).chain(1..4).for_each(append)) < NO_WAIT);
+    assert_eq!(commits(), 0);
+    (1..4).for_each(|node| others[node].close(handles[node]).unwrap());
+    assert_eq!(others[1].contents(ino), "line".repeat(10));
+}
+
+#[test]
+fn a_writer_keeps_its_token_when_its_manager_dies() {
+    for pause in [0, 300, 1000, 6000].map(Duration::from_millis) {
+        let (world, ws) = cluster(7, 8);
+        let ino = ws[0].save(ROOT, "scene", "old".into());
+        let (manager, others) = manager_and_others(&ws, ino);
+        let [first, second] = [0, 1].map(|node| others[node].open(ino, Access::Write));
+        others[0].computer.set_link_rate(Some(10_000_000));
+        others[0].write(first, Place::At(0), noise(1, 8 * MIB)).unwrap();
+        manager.computer.lose_power();
+        world.run_for(pause);
+        others[1].write(second, Place::At(0), "second").and(others[1].close(second)).unwrap();
+        assert_eq!(others[0].close(first), Ok(()));
+        assert!(others[2].contents(ino) == [b"second", &noise(1, 8 * MIB)[6..]].concat(), "after {pause:?}");
+    }
+}
+
+#[test]
+fn a_writer_that_needs_half_a_minute_to_save_keeps_its_lease_through_a_recall() {
+    let (world, ws) = cluster(8, 8);
+    let ino = ws[0].save(ROOT, "scene", Bytes::new());
+    let [slow, other, ..] = manager_and_others(&ws, ino).1[..] else { unreachable!() };
+    let (handle, lease) = (slow.open_with_token(ino), slow.node.view().lease().unwrap().id);
+    slow.computer.set_link_rate(Some(40_000_000));
+    (0..120).for_each(|piece| slow.write(handle, Place::At(piece * MIB as u64), noise(1, MIB)).unwrap());
+    let rival = other.open(ino, Access::Write);
+    assert!(time_of(&world, || other.write(rival, Place::At(0), "x").unwrap()) > Duration::from_secs(25));
+    assert_eq!((slow.close(handle), slow.node.view().lease().unwrap().id), (Ok(()), lease));
+}
+
+#[test]
+fn only_the_writers_of_a_slow_file_wait_for_an_absentees_sweep() {
+    const SWEEP_TIME: Duration = Duration::from_secs(8);
+    let (world, ws) = cluster(9, 8);
+    let [pack, plain] = ["scene", "plain"].map(|name| ws[0].save(ROOT, name, "old".into()));
+    let [render, writer, viewer] = manager_and_others(&ws, pack).1[..] else { unreachable!() };
+    [pack, plain].into_iter().for_each(|ino| _ = render.fill(ino, render.open(ino, Access::Read)).unwrap());
+    render.run(async move |fs| fs.mark_slow(pack, SWEEP_TIME).await).unwrap();
+    render.computer.pause();
+    let (paused_at, fs) = (world.now(), writer.node.fs());
+    let changed = writer.computer.spawn(async move { fs.open_emptied(pack).await.map(drop) });
+    assert!(time_of(&world, || _ = writer.open_emptied(plain)) < LEASE_ENDS);
+    world.run_for(NO_WAIT);
+    let read = || {
+        assert_eq!(
+            (look(viewer, pack), viewer.fill(pack, viewer.open(pack, Access::Read))),
+            (3, Ok("old".into()))
+        )
+    };
+    assert!(time_of(&world, read) < NO_WAIT);
+    assert!(world.run_until(SWEEP_TIME * 2, || changed.is_ready()));
+    assert!(changed.take() == Some(Ok(())) && world.now() - paused_at > SWEEP_TIME);
+}
+
+/// Every kind of call at once from three nodes, each on its own byte. None may fail or hang, and none may be undone.
+#[test]
+fn nodes_that_store_write_append_and_resize_at_once_all_get_on() {
+    for seed in crate::random::seeds() {
+        let (world, ws) = cluster(seed, 5);
+        let ino = ws[0].save(ROOT, "table", vec![0; 3].into());
+        let programs = [0, 1, 2].map(|node| {
+            let (fs, kernel, host) = (ws[node].node.fs(), ws[node].kernel.clone(), ws[node].computer.host());
+            let (handle, mut random) =
+                (ws[node].open(ino, Access::ReadWrite), fastrand::Rng::with_seed(seed * 3 + node as u64));
+            kernel.forgetting_time.set(Duration::from_micros(random.u64(..5000)));
+            ws[node].computer.spawn(async move {
+                let mut count = 0;
+                for _ in 0..200 {
+                    match random.u8(..8) {
+                        0..3 => {
+                            assert_eq!(kernel.fill(ino, handle).await.unwrap()[node], count, "seed {seed}");
+                            count += 1;
+                            kernel.store(ino, |bytes| bytes[node] = count);
+                        }
+                        3 => {
+                            count += 1;
+                            kernel.write_back_all().await;
+                            kernel.kept.borrow_mut().pages.clear();
+                            fs.put(handle, Place::At(node as u64), vec![count].into()).await.unwrap();
+                        }
+                        4 => fs.put(handle, Place::End, "line".into()).await.unwrap(),
+                        5 => {
+                            let set = SetAttr { size: Some(random.u64(3..9)), ..SetAttr::default() };
+                            fs.setattr_through(handle, set).await.unwrap();
+                        }
+                        6 => {
+                            kernel.write_back_all().await;
+                            fs.fsync(handle).await.unwrap();
+                            assert_eq!(
+                                fs.read(handle, node as u64, 1).await.unwrap().to_bytes(),
+                                vec![count],
+                                "seed {seed}"
+                            );
+                        }
+                        _ => host.sleep(Duration::from_micros(random.u64(..20_000))).await,
+                    }
+                }
+                kernel.write_back_all().await;
+                fs.flush(handle, None).await.map(|()| count).unwrap()
+            })
+        });
+        assert!(
+            world.run_until(Duration::from_secs(14), || programs.iter().all(|it| it.is_ready())),
+            "seed {seed} hangs"
+        );
+        assert_eq!(ws[3].contents(ino)[..3], programs.map(|it| it.take().unwrap()), "seed {seed}");
+    }
+}
+
+#[test]
+fn nodes_that_take_turns_at_a_file_hand_it_over_in_a_few_round_trips() {
+    const TURNS: u32 = 40;
+    for access in [Access::Write, Access::ReadWrite] {
+        let (world, ws) = cluster(10, 5);
+        let ino = ws[0].save(ROOT, "table", vec![0; 3].into());
+        let programs = Vec::from_iter(ws.iter().map(|it| {
+            it.kernel.forgetting_time.set(Duration::ZERO);
+            let fs = it.node.fs();
+            it.computer.spawn(async move {
+                for _ in 0..TURNS {
+                    let handle = fs.open(ino, access).await.unwrap();
+                    fs.put(handle, Place::At(0), "new".into()).await.and(fs.fsync(handle).await).unwrap();
+                    fs.release(handle);
+                }
+            })
+        }));
+        let limit = Duration::from_millis(15) * TURNS * ws.len() as u32;
+        assert!(world.run_until(limit, || programs.iter().all(|it| it.is_ready())), "{access:?}");
+    }
+}
