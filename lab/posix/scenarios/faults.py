@@ -27,7 +27,7 @@ def blocks_or_is_fresh(prepare, look, change, by):
         assert not stale.wait(1)
     process.join()
     assert not stale.is_set()
-    if by == "pause":
+    if by == "pause" or IS_NEW_MOUNT:
         assert fresh.is_set(), f"the program ended with {process.exitcode}"
 
 
@@ -47,6 +47,13 @@ def the_guard_drops_the_pages_of_a_stopped_or_dead_node(a, b, *_):
 
 @scenario
 def a_dead_node_does_not_say_that_a_file_has_ended(a, b, *_):
+    if IS_NEW_MOUNT:
+        # It waits for the next node.
+        for end in 0, 5000:
+            (a / "log").write_bytes(b"1" * end)
+            look, change = lambda file: sent(file, end) == b"2", lambda: save(a / "log", b"2", end)
+            blocks_or_is_fresh(lambda: opened(b / "log", "rb"), look, change, "kill")
+        return
     (a / "empty").touch()
     (a / "log").write_bytes(b"1" * 5000)
     with opened(b / "empty", "rb") as empty, opened(b / "log", "rb") as log, down(1, by="kill"):
