@@ -79,6 +79,11 @@ pub fn runs(bytes: &[u8], first: u64) -> Result<Vec<Run>, String> {
     Ok(runs)
 }
 
+/// The cell that an error of [`runs`] is about.
+pub(crate) fn wrong_cell(error: &str) -> Option<u64> {
+    error.strip_prefix("cell ")?.split(' ').next()?.parse().ok()
+}
+
 /// Of bytes that lie at `offset`. Zeroes add nothing, and the digests of parts combine by exclusive or.
 pub fn digest(bytes: &[u8], offset: u64) -> u64 {
     let words = bytes.as_chunks::<8>().0.iter().map(|&word| u64::from_le_bytes(word)).zip(offset / 8..);

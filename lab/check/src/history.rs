@@ -365,6 +365,8 @@ pub struct History {
     pub may_fill: bool,
     /// Whether to judge it by the new mount's contract.
     pub new_mount: bool,
+    /// Whether reads went through the kernel's pages, so that one which overlaps a write may show parts of both.
+    pub buffered_reads: bool,
 }
 
 impl History {

@@ -42,14 +42,14 @@ impl MappedPage {
         }
     }
 
-    /// By way of the kernel too. A page that cannot be had would be `SIGBUS`, as only a dead node may cause.
+    /// By way of the kernel too. A page that cannot be had would be `SIGBUS`.
     pub fn store(&self, at: usize, bytes: &[u8]) -> Result<(), Fault> {
         assert!(at + bytes.len() <= LENGTH);
         rustix::io::pwrite(&self.copy, bytes, 0)?;
         // SAFETY: the range is inside this mapping, and only the kernel writes it.
         let copied =
             unsafe { nix::libc::pread(self.copy.as_raw_fd(), self.address.byte_add(at), bytes.len(), 0) };
-        if copied == bytes.len() as isize { Ok(()) } else { Err(Fault::Disconnected) }
+        if copied == bytes.len() as isize { Ok(()) } else { Err(Errno::FAULT.into()) }
     }
 
     pub fn sync(&self) -> Result<(), Fault> {

@@ -67,6 +67,7 @@ pub fn run(scenario: &Scenario) -> Verdict {
     let history = History {
         may_fill: may_fill(scenario),
         new_mount: scenario.plan.new_mount,
+        buffered_reads: scenario.kernel,
         ..History::merge(studio.lines.take(), 0)
     };
     let mut report = check(&history);

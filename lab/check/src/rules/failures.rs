@@ -3,8 +3,9 @@
 use std::collections::BTreeSet;
 use std::time::Duration;
 
-use super::{Promise, Report, overtaken};
-use crate::content::Mark;
+use super::writes::Writes;
+use super::{Promise, Report, ledgers, overtaken, sheets};
+use crate::content::{Mark, wrong_cell};
 use crate::history::{Gaze, Shared};
 use crate::noise::{BEGIN_TO, Noise};
 use crate::{Call, Event, Fault, History, Nanos, Outage, OutageKind, Reply};
@@ -20,12 +21,13 @@ const OPEN_FILES_KEPT: Nanos = 600_000_000_000;
 /// Longer than any wait that one fault may cause, also on a busy host. The simulator has a tighter limit of its own.
 const WAIT_MAX: Duration = Duration::from_secs(60);
 
-pub(super) fn check(history: &History, report: &mut Report) {
+pub(super) fn check(history: &History, writes: &Writes, report: &mut Report) {
     for event in &history.events {
         let outages = || history.outages.iter().filter(|outage| outage.node == event.node);
         match &event.reply {
             // The keepsakes' rule knows whether the file was finished.
             Some(Reply::Garbage(_)) if matches!(event.call, Call::Fetch { .. }) => {}
+            Some(Reply::Garbage(error)) if may_be_torn(history, writes, event, error) => {}
             Some(Reply::Garbage(_)) => report.blame(Promise::RightBytes, "wrong bytes", &[event]),
             Some(Reply::Absurd(_)) => report.blame(Promise::Namespace, "an impossible answer", &[event]),
             Some(Reply::Runs(_) | Reply::Records(_) | Reply::Holds(_)) => report.count(Promise::RightBytes),
@@ -36,7 +38,7 @@ pub(super) fn check(history: &History, report: &mut Report) {
                 if tells_of_dropped_writes(fault) && reports_killed_writers(history, event) => {}
             Some(Reply::Failed(fault))
                 if history.new_mount
-                    && tells_of_dropped_writes(fault)
+                    && (tells_of_dropped_writes(fault) || is_bus_error(fault))
                     && overtaken::excuses(history, event) => {}
             Some(Reply::Failed(fault))
                 if !history.new_mount && is_io_error(fault) && refuses_to_link_a_door(history, event) => {}
@@ -73,6 +75,23 @@ pub(super) fn check(history: &History, report: &mut Report) {
     if !report.checked.contains_key(&Promise::Progress) {
         report.fail(Promise::Progress, "no node finished an audit");
     }
+}
+
+fn may_be_torn(history: &History, writes: &Writes, read: &Event, error: &str) -> bool {
+    match (&read.call, wrong_cell(error).filter(|_| history.buffered_reads)) {
+        (&Call::Read { file: Shared::Sheet(sheet), .. }, Some(_)) => {
+            sheets::may_be_torn(history, read, sheet)
+        }
+        (&Call::Read { file: file @ Shared::Ledger(_), .. }, Some(cell)) => {
+            ledgers::may_be_torn(read, file, cell, writes)
+        }
+        _ => false,
+    }
+}
+
+/// A load or store that would have given `SIGBUS`.
+fn is_bus_error(fault: &Fault) -> bool {
+    *fault == rustix::io::Errno::FAULT.into()
 }
 
 fn is_io_error(fault: &Fault) -> bool {
@@ -236,6 +255,9 @@ fn excuses(outage: &Outage, event: &Event, fault: &Fault) -> bool {
             }
             (OutageKind::Crash, Fault::Other(_)) => match event.call {
                 Call::Touch { mapped_at, .. } => mapped_at <= outage.until,
+                Call::Write { file: Shared::Canvas, .. } => {
+                    event.began <= outage.until.saturating_add(OLD_DESCRIPTOR_TIME)
+                }
                 _ => event.began <= outage.until,
             },
             _ => false,

@@ -16,12 +16,12 @@ pub(super) fn check(history: &History, writes: &Writes, report: &mut Report) {
     for event in &history.events {
         match (&event.call, &event.reply) {
             (&Call::Read { file: file @ Shared::Ledger(_), cell, cells }, Some(Reply::Runs(runs))) => {
-                check_read(event, file, cell, padded(runs, cells), writes, report);
+                check_read(event, file, cell, padded(runs, cells), history, writes, report);
             }
             (&Call::Read { file: file @ Shared::Canvas, cell, cells }, Some(Reply::Runs(runs))) => {
                 report.count(Promise::Stores);
                 let mut found = Report::default();
-                check_read(event, file, cell, padded(runs, cells), writes, &mut found);
+                check_read(event, file, cell, padded(runs, cells), history, writes, &mut found);
                 found.violations.into_iter().for_each(|broken| report.fail(Promise::Stores, broken.evidence));
             }
             (&Call::Touch { file, cell, mapped_at, .. }, Some(Reply::Runs(runs)))
@@ -37,6 +37,13 @@ pub(super) fn check(history: &History, writes: &Writes, report: &mut Report) {
     }
 }
 
+/// Whether a buffered read may have shown parts of two versions of `cell`.
+pub(super) fn may_be_torn(read: &Event, file: Shared, cell: u64, writes: &Writes) -> bool {
+    let is_under_way =
+        |write: &Write| (write.cell..write.end()).contains(&cell) && write.owed_to(read).is_none();
+    writes.begun(file, read).iter().any(is_under_way)
+}
+
 /// What lies past the end of the file must be as unwritten as a hole.
 fn padded(runs: &[Run], cells: u64) -> Vec<Run> {
     let short = cells.saturating_sub(runs.iter().map(|run| run.cells).sum());
@@ -44,11 +51,19 @@ fn padded(runs: &[Run], cells: u64) -> Vec<Run> {
     runs.filter(|run| run.cells > 0).collect()
 }
 
-fn check_read(read: &Event, file: Shared, first: u64, runs: Vec<Run>, writes: &Writes, report: &mut Report) {
+fn check_read(
+    read: &Event,
+    file: Shared,
+    first: u64,
+    runs: Vec<Run>,
+    history: &History,
+    writes: &Writes,
+    report: &mut Report,
+) {
     let begun = writes.begun(file, read);
     let find = |run: &Run| writes.index(file, run.mark).filter(|&index| index < begun.len());
     let mut latest_shown = BTreeMap::new();
-    for index in runs.iter().filter_map(find) {
+    for index in runs.iter().filter_map(find).filter(|_| !history.buffered_reads) {
         let latest = latest_shown.entry(begun[index].session).or_insert(index);
         *latest = index.max(*latest);
     }

@@ -126,6 +126,6 @@ pub fn check(history: &History) -> Report {
     ranges::check(history, &mut report);
     registers::check(history, &mut report);
     keepsakes::check(history, &mut report);
-    failures::check(history, &mut report);
+    failures::check(history, &writes, &mut report);
     report
 }

@@ -18,6 +18,7 @@ pub(super) fn excuses(history: &History, failed: &Event) -> bool {
             (file, first.began)
         }
         Call::Read { file, .. } => (file, failed.began),
+        Call::Touch { file, mapped_at, .. } => (file, mapped_at),
         _ => return false,
     };
     // Appends overtake nothing.

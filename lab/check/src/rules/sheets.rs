@@ -24,6 +24,16 @@ pub(super) fn check(history: &History, report: &mut Report) {
     }
 }
 
+/// Whether a buffered read may have shown parts of two versions of a cell.
+pub(super) fn may_be_torn(history: &History, read: &Event, sheet: u8) -> bool {
+    history.events.iter().any(|rewrite| {
+        let end = if rewrite.is_done() { rewrite.ended } else { rewrite.began + DOUBT_TIME };
+        matches!(rewrite.call, Call::Rewrite { sheet: its, .. } if its == sheet)
+            && rewrite.began <= read.ended
+            && read.began <= end
+    })
+}
+
 fn check_read(read: &Event, runs: &[Run], begun: &[(&Event, Mark)], report: &mut Report) {
     report.count(Promise::Rewrites);
     let last_saved = begun.iter().rposition(|(rewrite, _)| rewrite.is_done() && rewrite.ended < read.began);

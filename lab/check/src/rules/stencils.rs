@@ -137,7 +137,8 @@ impl Life<'_> {
         let (mut contents, mut found) = (Contents::default(), vec![Vec::new(); self.looks.len()]);
         for version in 0..=self.edits.len() {
             for (index, &(look, gaze, reply)) in self.looks.iter().enumerate() {
-                let may_be_short = || matches!(gaze, Gaze::Pages { .. }) && is_away(history, look);
+                let may_be_short =
+                    || matches!(gaze, Gaze::Pages { .. }) && !history.new_mount && is_away(history, look);
                 if (bounds[index].0..=bounds[index].1).contains(&version)
                     && contents.explains(gaze, reply, may_be_short())
                 {
@@ -164,6 +165,7 @@ impl Life<'_> {
                 Gaze::Pages { opened_at, .. } if saved < newest || !is_guarded(history, look, opened_at) => {
                     continue;
                 }
+                Gaze::Read if history.buffered_reads && saved < newest && versions.is_empty() => continue,
                 Gaze::Pages { .. } => Promise::Copies,
                 _ => Promise::Holes,
             };

@@ -47,7 +47,13 @@ fn violations_despite(kind: OutageKind, node: usize, steps: &[Step]) -> Vec<Prom
         }
     });
     let outages = vec![Outage { node, kind, from: 0, until: 1000 }];
-    let report = check(&History { events: timed.collect(), outages, may_fill: false, new_mount: false });
+    let report = check(&History {
+        events: timed.collect(),
+        outages,
+        may_fill: false,
+        new_mount: false,
+        buffered_reads: false,
+    });
     report.violations.iter().map(|violation| violation.promise).collect()
 }
 
@@ -201,9 +207,15 @@ fn a_change_in_doubt_may_not_apply_minutes_and_many_changes_later() {
             Event { node, call, began, ended: began + 5, reply }
         });
         let outages = vec![Outage { node: DOOMED, kind: OutageKind::Crash, from: 0, until: 1000 }];
-        check(&History { events: timed.collect(), outages, may_fill: false, new_mount: false })
-            .violations
-            .is_empty()
+        check(&History {
+            events: timed.collect(),
+            outages,
+            may_fill: false,
+            new_mount: false,
+            buffered_reads: false,
+        })
+        .violations
+        .is_empty()
     };
     assert!(is_clean(0) && !is_clean(2));
 }
@@ -216,9 +228,15 @@ fn a_call_that_hangs_on_a_healthy_node_is_caught_though_the_node_crashes_later()
         Event { node: 0, call: Call::Audit, began: 2 * HOUR, ended: 2 * HOUR + 5, reply: DONE },
     ];
     let is_clean = |outages| {
-        check(&History { events: events.clone(), outages, may_fill: false, new_mount: false })
-            .violations
-            .is_empty()
+        check(&History {
+            events: events.clone(),
+            outages,
+            may_fill: false,
+            new_mount: false,
+            buffered_reads: false,
+        })
+        .violations
+        .is_empty()
     };
     assert!(!is_clean(Vec::new()));
     let crash = Outage { node: DOOMED, kind: OutageKind::Crash, from: HOUR, until: HOUR + 1000 };
@@ -324,7 +342,9 @@ fn only_a_node_that_was_away_for_ten_minutes_may_lose_an_open_file() {
         let event = |call, reply| Event { node: 0, call, began: until, ended: until + 5, reply };
         let events = vec![event(Call::Reread { mark: A }, Some(reply)), event(Call::Audit, DONE)];
         let outages = vec![Outage { node: 0, kind: OutageKind::Absence, from: 0, until }];
-        check(&History { events, outages, may_fill: false, new_mount: false }).violations.is_empty()
+        check(&History { events, outages, may_fill: false, new_mount: false, buffered_reads: false })
+            .violations
+            .is_empty()
     };
     let stale = || Reply::Failed(Fault::Refused("stale".into()));
     assert!(is_clean(601, stale()) && is_clean(601, Reply::Holds(A)));
@@ -361,9 +381,15 @@ fn or_one_whose_writer_has_found_no_room() {
             ended: at,
             reply: Some(reply),
         });
-        check(&History { events: events.collect(), outages: Vec::new(), may_fill: true, new_mount: false })
-            .violations
-            .is_empty()
+        check(&History {
+            events: events.collect(),
+            outages: Vec::new(),
+            may_fill: true,
+            new_mount: false,
+            buffered_reads: false,
+        })
+        .violations
+        .is_empty()
     };
     let full = || Reply::Failed(Fault::NoSpace);
     assert!(is_excused(Noise::Write, "door", full()));
@@ -406,7 +432,9 @@ fn an_fsync_may_report_the_writes_of_killed_programs_but_not_for_ever() {
         events.extend_from_slice(saves);
         events.sort_by_key(|event| event.began);
         let outages = kinds.iter().map(|&kind| Outage { node: 0, kind, from: 0, until: 1000 }).collect();
-        check(&History { events, outages, may_fill: true, new_mount: false }).violations.is_empty()
+        check(&History { events, outages, may_fill: true, new_mount: false, buffered_reads: false })
+            .violations
+            .is_empty()
     };
     let (both, report) = ([OutageKind::Absence, OutageKind::Crash], save(32, 2, false, &eio));
     assert!(is_clean(&both, &[save(31, 2, false, &full), report.clone()]));
@@ -432,9 +460,15 @@ fn a_full_cluster_may_refuse_a_save_but_not_a_read_or_a_delete() {
     let is_clean = |call| {
         let event = |call, reply| Event { node: 0, call, began: 0, ended: 5, reply };
         let events = vec![event(call, Some(Reply::Failed(Fault::NoSpace))), event(Call::Audit, DONE)];
-        check(&History { events, outages: Vec::new(), may_fill: true, new_mount: false })
-            .violations
-            .is_empty()
+        check(&History {
+            events,
+            outages: Vec::new(),
+            may_fill: true,
+            new_mount: false,
+            buffered_reads: false,
+        })
+        .violations
+        .is_empty()
     };
     assert!(is_clean(Call::Keep { mark: A }));
     assert!(!is_clean(Call::Fetch { mark: A }) && !is_clean(Call::Discard { mark: A }));
@@ -539,7 +573,9 @@ fn only_a_descriptor_from_before_a_crash_may_find_its_mount_dead() {
         let look = Call::Look { id: 0, gaze: Gaze::Pages { opened_at, by_copy: false } };
         let events = vec![event(look, Some(Reply::Failed(Fault::Disconnected))), event(Call::Audit, DONE)];
         let outages = vec![Outage { node: 0, kind: OutageKind::Crash, from: 10, until: 20 }];
-        check(&History { events, outages, may_fill: false, new_mount: false }).violations.is_empty()
+        check(&History { events, outages, may_fill: false, new_mount: false, buffered_reads: false })
+            .violations
+            .is_empty()
     };
     assert!(is_clean(5) && !is_clean(25));
 }
@@ -559,12 +595,34 @@ fn a_save_may_fail_only_if_another_node_rewrote_the_file_while_its_own_was_away(
             reply,
         });
         let outages = vec![Outage { node: absentee, kind: OutageKind::Absence, from: 16, until: 28 }];
-        check(&History { events: events.collect(), outages, may_fill: false, new_mount })
-            .violations
-            .is_empty()
+        check(&History {
+            events: events.collect(),
+            outages,
+            may_fill: false,
+            new_mount,
+            buffered_reads: false,
+        })
+        .violations
+        .is_empty()
     };
     assert!(is_clean(LEDGER, Some(1), 0, true));
     assert!(!is_clean(LEDGER, None, 0, true) && !is_clean(LEDGER, Some(0), 0, true));
     assert!(!is_clean(LEDGER, Some(1), 1, true) && !is_clean(LOG, Some(1), 0, true));
     assert!(!is_clean(LEDGER, Some(1), 0, false));
+}
+
+#[test]
+fn only_a_buffered_read_may_tear_a_cell_and_only_while_that_is_being_written() {
+    let is_clean = |cell: u64, is_saved: bool, buffered_reads| {
+        let torn = Some(Reply::Garbage(crate::content::runs(&[1; 24], cell).unwrap_err()));
+        let save = is_saved.then_some((0, Call::Save { session: 1, close: true }, DONE));
+        let ending = [(1, Call::Read { file: LEDGER, cell: 0, cells: 999 }, torn), (0, Call::Audit, DONE)];
+        let steps = [write(LEDGER, 0, A)].into_iter().chain(save).chain(ending).zip(1..);
+        let events = steps.map(|((node, call, reply), at)| Event { node, call, began: at, ended: at, reply });
+        check(&History { events: events.collect(), buffered_reads, ..History::default() })
+            .violations
+            .is_empty()
+    };
+    assert!(is_clean(0, false, true));
+    assert!(!is_clean(0, false, false) && !is_clean(0, true, true) && !is_clean(A.cells(), false, true));
 }

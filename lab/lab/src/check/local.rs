@@ -148,6 +148,7 @@ impl Local {
         let history = History {
             may_fill: self.may_fill,
             new_mount: larkfs_cluster::is_new_mount(),
+            buffered_reads: larkfs_cluster::is_new_mount(),
             ..History::merge(read_records(&records)?, 0)
         };
         let timely = self.judge_stalls(&history, struck).and(self.judge_bystanders(struck));

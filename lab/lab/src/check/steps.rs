@@ -197,6 +197,7 @@ impl Step {
                 let judged = verdict.judge(&History {
                     may_fill,
                     new_mount: larkfs_cluster::is_new_mount(),
+                    buffered_reads: larkfs_cluster::is_new_mount(),
                     ..history
                 });
                 let first = std::path::absolute(&records[0])?;
