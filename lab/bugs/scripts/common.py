@@ -155,7 +155,9 @@ class Cluster:
                 os.killpg(process.pid, signal.SIGKILL)
                 process.wait()
         for path in self.mounts + self.volumes:
-            run("umount", "-l", "-c", path)
+            # A mount that could not be taken over stays beneath the next.
+            while run("umount", "-l", "-c", *["-f"] * (path in self.mounts), path)[0] == 0:
+                pass
         # Off so that a case leaves nothing behind. Set it to trace a failure, as `lab/bugs/run` does. It has no measured
         # gain, and no journal entry.
         if keep := os.environ.get("KEEP_LOGS"):
