@@ -5,3 +5,4 @@ mod cluster;
 mod names;
 mod races;
 mod settling;
+mod writes;
