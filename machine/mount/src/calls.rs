@@ -11,14 +11,14 @@ use std::rc::Rc;
 
 use futures::FutureExt;
 use futures::future::LocalBoxFuture;
-use larkfs_vfs::{ErrandId, Fh, Origin, Vfs};
+use larkfs_vfs::{ErrandId, Origin, Vfs};
 use rustix::io::Errno;
 
 use crate::errno::Result;
 use crate::link::Link;
 use crate::linux::Errands;
 use crate::patience::Patience;
-use crate::wire::abi::{HandleIn, InHeader, op};
+use crate::wire::abi::{InHeader, op};
 use crate::wire::{Reply, Request};
 
 pub(crate) struct Calls {
@@ -34,12 +34,11 @@ impl Calls {
         request: Request,
         patience: &'a Patience,
     ) -> LocalBoxFuture<'a, Result<Reply>> {
-        match request.peek() {
-            Some(HandleIn { fh }) if request.is_write_back() => self
-                .vfs
-                .lose_write_back(request.vnode(), Fh(fh))
-                .map(move |()| Ok(request.all_written()))
-                .boxed_local(),
+        match () {
+            _ if request.is_write_back() => {
+                self.vfs.lose_write_back(request.vnode());
+                ready(Ok(request.all_written())).boxed_local()
+            }
             _ if request.can_be_repeated() || request.header.opcode == op::FLUSH => {
                 self.call(request, patience)
             }

@@ -1,6 +1,7 @@
 //! The public calls, and which part carries out each of them.
 
 mod cached;
+mod restart;
 
 use std::ops::Range;
 use std::path::PathBuf;
@@ -16,7 +17,7 @@ use larkfs_meta::{
 };
 
 use crate::changes::Changes;
-use crate::files::{Activity, OpenFiles, Reading, User};
+use crate::files::{OpenFiles, Reading, User};
 use crate::locks::Locks;
 use crate::metadata::Metadata;
 use crate::readdir::Listings;
@@ -54,7 +55,7 @@ struct Parts {
 impl Client {
     pub fn start(view: &View, log: &Log, cache: &Cache, kernel: Rc<dyn Kernel>) -> Client {
         let traffic = Traffic::new(view.host());
-        let files = OpenFiles::default();
+        let files = OpenFiles::new(kernel.clone());
         let session = Session::start(view, &files, kernel);
         let metadata = Metadata::new(&files, &session);
         let listings = Rc::new(Listings::new(&files, &metadata));
@@ -433,25 +434,6 @@ impl Client {
     /// Returns at an instant when [`Client::holds_map`] is true. That may take the recall of a writer.
     pub async fn acquire_map(&self, handle: Handle) -> Result<()> {
         self.parts.session.acquire_map(self.parts.files.opened(handle)?.file()).await
-    }
-
-    /// The version of an open file that its unsaved writes and the kernel's pages rest on.
-    pub fn basis(&self, ino: Ino) -> Option<u64> {
-        Some(self.parts.files.file(ino)?.tenure.basis())
-    }
-
-    /// The kernel has pages from an earlier process of this node, whose [basis](Client::basis) this was. Stores that are
-    /// handed over until the result is dropped are saved only if the contents have not changed since.
-    pub fn inherit_pages(&self, ino: Ino, basis: u64) -> impl Sized + use<> {
-        let open = self.parts.files.count_open(ino);
-        open.file.tenure.strand_at(basis);
-        ([Activity::DroppingOldPages, Activity::DroppingPages].map(|it| open.file.begin(it)), open)
-    }
-
-    /// An earlier process of this node had the file open for writing, and has lost none of its writes. This must come before
-    /// any other call about the file, which would take that process's mark for a loss.
-    pub async fn adopt_mark(&self, ino: Ino) -> Result<()> {
-        self.parts.session.amend_marks(ino, larkfs_meta::Marking::Adopt).await
     }
 
     /// Says that dropping the file's pages may go on for this long after the lease has ended.

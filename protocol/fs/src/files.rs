@@ -27,7 +27,8 @@ pub(crate) use self::held_locks::{Holding, Sharer};
 use self::log_frames::LogFrames;
 pub(crate) use self::tenure::Activity;
 use self::tenure::Tenure;
-use crate::{Access, Error, Handle, Result};
+use crate::notes::Notes;
+use crate::{Access, Error, Handle, Kernel, Note, Result};
 
 /// No real bound: it makes a budget into a lock for many readers or one writer.
 const LOOKS_AT_ONCE_MAX: usize = 1 << 20;
@@ -51,8 +52,9 @@ impl User {
 }
 
 /// The files that are open on this node. It makes no calls: the other parts of the client all build on it.
-#[derive(Clone, Default)]
+#[derive(Clone)]
 pub(crate) struct OpenFiles {
+    kernel: Rc<dyn Kernel>,
     table: Rc<RefCell<Table>>,
     creation_ended: Rc<Signal>,
 }
@@ -99,6 +101,9 @@ pub(crate) struct File {
     pub is_reclaiming: Cell<bool>,
     /// How many of its handles have been released, and are still giving up their locks.
     pub releases: Cell<usize>,
+    has_had_writer: Cell<bool>,
+    note: Notes,
+    pub notes_of_locks: Notes,
 }
 
 impl File {
@@ -144,7 +149,22 @@ impl File {
         if !self.tenure.is(Activity::DroppingPages) && !self.buffer.borrow().has_accepted() {
             self.tenure.refloat();
         }
+        self.update_note();
         self.changed.notify();
+    }
+
+    /// Must come before a program is told that its write has been taken. Any other delay only makes a crash cost more.
+    pub fn update_note(&self) {
+        let File { ino, tenure, .. } = self;
+        let has_unsaved =
+            tenure.untold_loss().is_some() || self.buffer.borrow().batches.iter().any(|it| it.is_owed());
+        let note = Note::Written {
+            ino: *ino,
+            has_unsaved,
+            is_marked: tenure.mark().is_some(),
+            basis: tenure.basis(),
+        };
+        self.note.set(self.has_had_writer.get().then_some(note));
     }
 
     pub fn has_token_for_first(&self) -> bool {
@@ -250,6 +270,8 @@ impl Drop for Reading {
 
 /// One handle on a file.
 pub(crate) struct OpenFile {
+    handle: Handle,
+    note: Notes,
     pub open: Open,
     pub access: Access,
     /// Who opened it, unless the node did.
@@ -285,9 +307,11 @@ impl OpenFile {
         &self.open.file
     }
 
-    pub fn fail(&self, error: Error) {
-        self.failure.set(Some(error));
+    pub fn set_failure(&self, error: Option<Error>) {
+        self.failure.set(error);
         self.failure_reported.set(false);
+        self.note
+            .set(error.map(|error| Note::Failed { handle: self.handle, for_good: error != Error::LockLost }));
     }
 
     /// For a call whose result reaches its program.
@@ -297,6 +321,10 @@ impl OpenFile {
 }
 
 impl OpenFiles {
+    pub fn new(kernel: Rc<dyn Kernel>) -> OpenFiles {
+        OpenFiles { kernel, table: Rc::default(), creation_ended: Rc::default() }
+    }
+
     /// The handles that may have a mapping which can be stored to. A mapping keeps its handle open.
     pub fn mappers(&self, file: &File) -> Vec<Rc<OpenFile>> {
         let mut handles = self.handles_of(file);
@@ -352,6 +380,9 @@ impl OpenFiles {
             lock_calls: Budget::new(1),
             is_reclaiming: Cell::new(false),
             releases: Cell::new(0),
+            has_had_writer: Cell::new(false),
+            note: Notes::new(&self.kernel),
+            notes_of_locks: Notes::new(&self.kernel),
         };
         let file = self.table.borrow_mut().by_ino.entry(ino).or_insert_with(|| Rc::new(new())).clone();
         file.opens.update(|opens| opens + 1);
@@ -365,9 +396,29 @@ impl OpenFiles {
     }
 
     pub fn add_handle(&self, open: Open, reading: Reading, access: Access, user: Option<User>) -> Handle {
-        let handle = self.new_handle();
+        self.insert_handle(self.new_handle(), open, reading, access, user)
+    }
+
+    /// No later handle gets this number.
+    pub fn reserve_handle(&self, handle: Handle) {
+        let mut files = self.table.borrow_mut();
+        files.last_number = files.last_number.max(handle.0);
+    }
+
+    pub fn insert_handle(
+        &self,
+        handle: Handle,
+        open: Open,
+        reading: Reading,
+        access: Access,
+        user: Option<User>,
+    ) -> Handle {
         open.file.handles.borrow_mut().insert(handle);
+        open.file.has_had_writer.update(|has| has || access.can_write());
+        open.file.update_note();
         let opened = OpenFile {
+            handle,
+            note: Notes::new(&self.kernel),
             writes_before: open.file.writes.get(),
             open,
             access,

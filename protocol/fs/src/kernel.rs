@@ -6,6 +6,8 @@ use futures::future::{self, FutureExt, LocalBoxFuture};
 use larkfs_base::{Ino, ShardId};
 use larkfs_meta::{Name, Token};
 
+use crate::Note;
+
 /// Ends once the kernel will no longer use what it was told to forget.
 pub type Forgetting = LocalBoxFuture<'static, ()>;
 
@@ -70,6 +72,11 @@ pub trait Kernel {
 
     /// The file's unsaved writes have been dropped, and some of its handles [fail](crate::Client::check) from now on.
     fn fence(&self, _ino: Ino) {}
+
+    /// Keeps a note for the client's [successor](crate::Client::inherit), until the result is dropped. `None` without room.
+    fn keep(&self, _note: Note) -> Option<Box<dyn Any>> {
+        Some(Box::new(()))
+    }
 }
 
 /// For a client whose callers keep nothing.

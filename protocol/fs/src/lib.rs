@@ -8,6 +8,7 @@
 //! | Part | What it does |
 //! |---|---|
 //! | `traffic` | Counts the bytes read and written, by file. |
+//! | `notes` | Writes down what must outlive a crash. |
 //! | `files` | Records what is open: handles, buffered writes, writers' tokens and the locks that are held. |
 //! | `session` | Calls managers, caches their answers under tokens, and keeps the kernel's caches coherent. |
 //! | `metadata` | Looks up names and attributes. |
@@ -26,6 +27,7 @@ mod files;
 mod kernel;
 mod locks;
 mod metadata;
+mod notes;
 mod readdir;
 mod reader;
 mod session;
@@ -40,5 +42,6 @@ pub use larkfs_meta::{
     ACCESS_ACL, Attr, CAPABILITY_XATTR, Caller, Capability, Entry, Kind, Lock, LockFamily, LockOwner,
     MappedIds, Name, NewInode, Refusal, Revocation, SetAttr, Unlinked, WriteMode, XattrMode, Xattrs,
 };
+pub use notes::Note;
 pub use session::MOVES_ANNOUNCED_FOR;
 pub use types::{Access, Allocate, DirEntry, Handle, Place, Saving, Seek, Usage};

@@ -86,7 +86,7 @@ impl Locks {
         let starts_afresh = is_whole && has_heard && opened.locker.get() == Some(owner);
         let mut told = Ok(());
         if starts_afresh {
-            opened.failure.set(None);
+            opened.set_failure(None);
             if let Some(holding) = opened.file().locks.borrow_mut().of_mut(owner) {
                 holding.has_dropped_writes = false;
             }
@@ -186,6 +186,7 @@ impl Locks {
         }
         let taken = self.take_lock(handle, &opened, &lock, user).await;
         let (outcome, new) = match taken {
+            Ok(new) if !self.session.note_change_of_locks(file) => (Err(Refusal::LocksFull.into()), new),
             Ok(new) if new.is_empty() => (Ok(()), new),
             Ok(new) => (self.check_one_machine(handle, &opened, &lock).await, new),
             Err(error) => (Err(error), Vec::new()),
@@ -248,7 +249,6 @@ impl Locks {
             if self.session.view().confirm_lease(lease).await && self.session.lease() == Some(lease) {
                 let holding = Holding::new(lease, handle, user);
                 let new = file.locks.borrow_mut().add(holding, lock.clone());
-                self.session.note_change_of_locks();
                 self.waits.note_locks(file, lock.owner);
                 return Ok(new);
             }
@@ -318,7 +318,7 @@ impl Locks {
         // Only a hole in the middle of a lock can be refused, so all of the range is still held.
         if unlocked != Err(Refusal::LocksFull) {
             file.locks.borrow_mut().remove(owner, &range);
-            self.session.note_change_of_locks();
+            self.session.note_change_of_locks(file);
             self.waits.note_locks(file, owner);
         }
         saved.and(unlocked.map_err(Error::from))

@@ -139,6 +139,11 @@ impl Listings {
 
     pub async fn opendir(&self, dir: Ino, user: u32) -> Result<Handle> {
         let handle = self.files.new_handle();
+        self.add_handle(handle, dir, user);
+        Ok(handle)
+    }
+
+    pub fn add_handle(&self, handle: Handle, dir: Ino, user: u32) {
         let open = OpenDir {
             dir: self.files.count_open(dir),
             user,
@@ -148,7 +153,6 @@ impl Listings {
             last_reply: Vec::new(),
         };
         self.dirs.borrow_mut().insert(handle, Rc::new(RefCell::new(open)));
-        Ok(handle)
     }
 
     pub async fn readdir(&self, handle: Handle, offset: u64, limit: usize) -> Result<Vec<DirEntry>> {

@@ -2,9 +2,10 @@
 
 use larkfs_base::Bytes;
 use larkfs_meta::{Entry, Revocation};
+use serde::{Deserialize, Serialize};
 
 /// An open file or directory.
-#[derive(Debug, Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
+#[derive(Debug, Clone, Copy, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
 pub struct Handle(pub u64);
 
 #[derive(Debug, Clone, Copy, PartialEq, Eq)]

@@ -354,6 +354,7 @@ impl Writer {
         }
         let mut buffer = file.buffer.borrow_mut();
         let opens_batch = buffer.open_batch().is_none();
+        let was_owed = buffer.open_batch().is_some_and(|batch| batch.is_owed());
         let batch = buffer.push(edit, self.session.host().now());
         let is_overdue =
             batch.awaits_piece_until.take().is_some() && batch.seal_time <= self.session.host().now();
@@ -362,6 +363,9 @@ impl Writer {
         batch.handles.extend(handle);
         batch.users.extend(users);
         drop(buffer);
+        if !was_owed {
+            file.update_note();
+        }
         if is_overdue || file.buffer.borrow().is_full_for(1) {
             self.seal(file);
         }

@@ -71,7 +71,7 @@ pub enum Marking {
     Report,
     /// The same goes after a program has opened such a file for writing, as a job does that is resumed.
     Reopen,
-    /// The node's earlier process has lost no writes, so its mark goes.
+    /// The node's earlier process has lost no writes, so its mark becomes the sender's.
     Adopt,
 }
 

@@ -40,12 +40,11 @@ impl Draft<'_> {
         }
         let own = ListedWriter { lease, run, mark: LossMark::default() };
         let mut writers = self.state().writers(ino);
-        let was_marked = writers.listed.iter().any(|it| it.id() == own.id());
+        let is_own =
+            |it: &ListedWriter| it.lease.node == lease.node && (it.run == run || marking == Marking::Adopt);
+        let was_marked = writers.listed.iter().any(is_own);
         // An earlier process of the node will never come back for its mark.
-        let crashed = writers
-            .listed
-            .iter()
-            .filter(|it| it.lease.node == lease.node && it.run != run && marking != Marking::Adopt);
+        let crashed = writers.listed.iter().filter(|it| it.lease.node == lease.node && !is_own(it));
         writers.loss = crashed.map(|it| it.mark).chain(writers.loss).min_by_key(|mark| mark.is_reported);
         writers.listed.retain(|it| it.lease.node != lease.node);
         match marking {

@@ -172,16 +172,14 @@ impl Vfs {
     ) -> Result<Rope> {
         match into {
             ReadInto::Buffer => {
-                Ok(self.client.read(self.handle_after_stores(vnode, fh).await?, offset, len).await?)
+                Ok(self.client.read(self.handle_after_stores(vnode, fh).await, offset, len).await?)
             }
-            ReadInto::Pages => {
-                self.fill(origin.thread, vnode, self.handles.resolve(fh).await?, offset, len).await
-            }
+            ReadInto::Pages => self.fill(origin.thread, vnode, fh.handle(), offset, len).await,
         }
     }
 
     pub async fn lseek(&self, _: Origin, fh: Fh, offset: u64, to: Seek) -> Result<u64> {
-        Ok(self.client.seek(self.handles.resolve(fh).await?, offset, to).await?)
+        Ok(self.client.seek(fh.handle(), offset, to).await?)
     }
 
     /// Also lets go of the `flock` that was taken through the handle.

@@ -17,7 +17,7 @@ impl Vfs {
 
     /// Up to `limit` entries, of which the mount passes on as many as fit. None means the end.
     pub async fn readdir(&self, _: Origin, fh: Fh, offset: u64, limit: usize) -> Result<Vec<DirEntry>> {
-        Ok(self.client.readdir(self.handles.resolve(fh).await?, offset, limit).await?)
+        Ok(self.client.readdir(fh.handle(), offset, limit).await?)
     }
 
     pub fn releasedir(&self, fh: Fh) {

@@ -16,7 +16,7 @@ const LOCKED: larkfs_fs::Error = larkfs_fs::Error::Refused(Refusal::Locked);
 impl Vfs {
     /// `SETLK`.
     pub async fn try_lock(&self, origin: Origin, fh: Fh, lock: Lock) -> Result<()> {
-        Ok(self.client.as_user(origin.uid).lock(self.handles.resolve(fh).await?, lock, false).await?)
+        Ok(self.client.as_user(origin.uid).lock(fh.handle(), lock, false).await?)
     }
 
     /// `SETLKW`. As on a local disk, a `signal` ends it only while another lock is in its way. Otherwise a program with a
@@ -28,7 +28,7 @@ impl Vfs {
         lock: Lock,
         signal: impl Future<Output = ()>,
     ) -> Result<()> {
-        let (client, handle) = (self.client.as_user(origin.uid), self.handles.resolve(fh).await?);
+        let (client, handle) = (self.client.as_user(origin.uid), fh.handle());
         let (account, mut signal) = (client.as_user(self.kernel.account(origin.uid)), pin!(signal));
         loop {
             match client.try_lock(handle, lock.clone()).await {
@@ -44,11 +44,11 @@ impl Vfs {
 
     /// `SETLK` and `SETLKW` with `F_UNLCK`. All that the lock's user has written on this node is saved first.
     pub async fn unlock(&self, _: Origin, fh: Fh, owner: LockOwner, range: Range<u64>) -> Result<()> {
-        Ok(self.client.unlock(self.handles.resolve(fh).await?, owner, range).await?)
+        Ok(self.client.unlock(fh.handle(), owner, range).await?)
     }
 
     /// `GETLK`. Returns a lock that is in the way.
     pub async fn test_lock(&self, _: Origin, fh: Fh, lock: Lock) -> Result<Option<Lock>> {
-        Ok(self.client.test_lock(self.handles.resolve(fh).await?, lock).await?.map(|(_, lock)| lock))
+        Ok(self.client.test_lock(fh.handle(), lock).await?.map(|(_, lock)| lock))
     }
 }

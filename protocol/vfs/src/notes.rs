@@ -20,6 +20,12 @@ pub enum Note {
     Slow(Vnode, u8),
     /// The open file has grown during the latest lapse.
     Outgrown(Vnode),
+    /// It is open, and a mapping of it has been stored to.
+    StoredTo {
+        vnode: Vnode,
+        is_retired: bool,
+    },
+    Client(larkfs_fs::Note),
 }
 
 impl Note {

@@ -15,6 +15,7 @@ use larkfs_fs::{Forgetting, Name};
 use larkfs_meta::Token;
 
 use crate::ids::Vnode;
+use crate::notes::Note;
 use crate::pages::{FilePages, WHOLE_FILE};
 use crate::settling::PATIENCE;
 use crate::vfs::Vfs;
@@ -102,6 +103,10 @@ impl larkfs_fs::Kernel for Recalls {
 
     fn fence(&self, ino: Ino) {
         self.vfs().inspect(|vfs| vfs.fence(ino));
+    }
+
+    fn keep(&self, note: larkfs_fs::Note) -> Option<Box<dyn Any>> {
+        Some(Box::new(self.vfs()?.lapses.notes.write(&Note::Client(note))?))
     }
 
     fn catch_up(&self) -> LocalBoxFuture<'static, ()> {

@@ -2,7 +2,7 @@
 //!
 //! The keeper has emptied the kernel's caches by then. The kernel still has its vnodes and handles, and names with timeouts.
 
-use crate::ids::{Fh, Vnode};
+use crate::ids::Vnode;
 use crate::notes::{Note, Noted};
 use crate::pages::WHOLE_FILE;
 use crate::types::AccessMode;
@@ -11,12 +11,14 @@ use crate::vfs::Vfs;
 impl Vfs {
     /// Comes before any request.
     pub(crate) fn inherit(&self, notes: Vec<(Note, Noted)>) {
-        let mut named = Vec::new();
+        let (mut named, mut stored_to, mut of_client) = (Vec::new(), Vec::new(), Vec::new());
         for (note, noted) in notes {
             match note {
                 Note::Timed(vnode) => _ = self.kernel.expire(vnode),
                 Note::Named(vnode) => named.push((vnode, noted)),
                 Note::Slow(..) | Note::Outgrown(_) => {}
+                Note::StoredTo { vnode, is_retired } => stored_to.push((vnode, is_retired, noted)),
+                Note::Client(note) => of_client.push((note, noted)),
                 Note::Open(open) => {
                     self.executables.add(open.vnode, open.fh, open.flags);
                     self.handles.inherit(open, noted);
@@ -32,6 +34,10 @@ impl Vfs {
                 }
             }
         }
+        for (vnode, is_retired, _noted) in stored_to {
+            self.pages.of(vnode).inspect(|pages| self.note_stored_to(pages, is_retired));
+        }
+        self.client.inherit(of_client.iter().map(|&(note, _)| note).collect());
         self.revoke_inherited_loans(named.iter().map(|&(vnode, _)| vnode).collect());
         let vfs = self.shared();
         self.host.spawn(async move {
@@ -41,9 +47,7 @@ impl Vfs {
     }
 
     /// Stands for a write-back whose bytes an earlier process had read.
-    pub async fn lose_write_back(&self, vnode: Vnode, fh: Fh) {
-        if self.handles.resolve(fh).await.is_ok() {
-            self.client.lose_stores(vnode.ino());
-        }
+    pub fn lose_write_back(&self, vnode: Vnode) {
+        self.client.lose_stores(vnode.ino());
     }
 }

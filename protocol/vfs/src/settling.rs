@@ -80,7 +80,7 @@ impl Vfs {
         while !self.settle(vnode, &attr).await {
             self.host.sleep(PEEK_INTERVAL).await;
             if let Some(fh) = self.pages.of(vnode).and_then(|pages| pages.any_handle()) {
-                self.client.acquire_map(self.handles.resolve(fh).await?).await?;
+                self.client.acquire_map(fh.handle()).await?;
             }
             attr = self.client.peek(vnode.ino()).await?;
         }

@@ -181,7 +181,7 @@ impl Vfs {
             self.keep_paused(vnode).await;
             return Ok(());
         }
-        Ok(self.client.fsync(self.handle_after_stores(vnode, fh).await?).await?)
+        Ok(self.client.fsync(self.handle_after_stores(vnode, fh).await).await?)
     }
 
     /// Comes with each `close`. Also lets go of the `fcntl` locks that `lock_owner` has on the file.
@@ -189,7 +189,7 @@ impl Vfs {
         let Some(pages) = self.pages.of(vnode).filter(|_| fh != Fh::OF_ERRANDS) else { return Ok(()) };
         pages.writing.stores.note_close(fh);
         let owner = LockOwner { family: LockFamily::Fcntl, id: lock_owner };
-        let flushed = self.client.flush(self.handle_after_stores(vnode, fh).await?, Some(owner));
+        let flushed = self.client.flush(self.handle_after_stores(vnode, fh).await, Some(owner));
         Ok(futures::join!(self.announce_lingering(&pages), flushed).1?)
     }
 
@@ -199,7 +199,7 @@ impl Vfs {
     }
 
     async fn handle_for_change(&self, pages: &FilePages, fh: Fh) -> Result<Handle> {
-        let handle = self.handle_after_stores(pages.vnode(), fh).await?;
+        let handle = self.handle_after_stores(pages.vnode(), fh).await;
         let is_retired = self.vnodes.with(pages.vnode(), |known| known.role == Role::Retired);
         if is_retired { Err(Error::Unusable) } else { Ok(handle) }
     }

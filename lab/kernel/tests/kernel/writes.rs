@@ -75,7 +75,8 @@ fn programs_that_share_pages_keep_their_own_bytes() {
                     true => file.load(start, STRIP_BYTES).await.unwrap(),
                     false => file.read(start, STRIP_BYTES).await.unwrap(),
                 };
-                let wrong = (0..STRIP_BYTES).find(|&at| seen[at] != strip[at]).map(|at| (at, seen[at], strip[at]));
+                let wrong =
+                    (0..STRIP_BYTES).find(|&at| seen[at] != strip[at]).map(|at| (at, seen[at], strip[at]));
                 assert_eq!(wrong, None, "program {me}, step {step}, way {way}, {len} bytes at {from}");
             }
             file.close().await.unwrap();
@@ -88,7 +89,10 @@ fn programs_that_share_pages_keep_their_own_bytes() {
                 it.open(path, OpenFlags::default()).await.unwrap().read(at as u64, STRIP_BYTES).await.unwrap()
             };
             for me in 0..PROGRAMS {
-                assert!(read("shared", me * STRIP_BYTES).await == read(&format!("strip{me}"), 0).await, "{me}");
+                assert!(
+                    read("shared", me * STRIP_BYTES).await == read(&format!("strip{me}"), 0).await,
+                    "{me}"
+                );
             }
         })
     })
@@ -107,7 +111,10 @@ fn appends_that_the_kernel_splits_stay_whole() {
                 file.write(0, vec![(1 + me * RECORDS + number) as u8; RECORD_BYTES]).await.unwrap();
                 if access == AccessMode::ReadWrite && number % 5 == 0 {
                     let seen = file.read(0, 1 << 21).await.unwrap();
-                    assert!(seen.chunks(RECORD_BYTES).all(|it| it[0] != 0 && it.iter().all(|&byte| byte == it[0])));
+                    assert!(
+                        seen.chunks(RECORD_BYTES)
+                            .all(|it| it[0] != 0 && it.iter().all(|&byte| byte == it[0]))
+                    );
                 }
             }
             file.close().await.unwrap();

@@ -10,11 +10,11 @@
 use std::collections::BTreeMap;
 use std::ops::Range;
 
-use larkfs_base::LeaseId;
+use larkfs_base::{Ino, LeaseId};
 use larkfs_meta::{Lock, LockOwner};
 
 use super::User;
-use crate::Handle;
+use crate::{Handle, Note};
 
 /// The locks that this node holds on one file.
 #[derive(Default)]
@@ -83,6 +83,27 @@ impl HeldLocks {
 
     pub fn all(&self) -> impl Iterator<Item = (LockOwner, &Holding)> {
         self.owners.iter().map(|(&owner, holding)| (owner, holding))
+    }
+
+    pub fn notes(&self, ino: Ino) -> impl Iterator<Item = Note> {
+        self.all().flat_map(move |(owner, holding)| {
+            let Holding { lease, handle, user: User(uid), is_lost, has_dropped_writes, .. } = *holding;
+            holding.locks.iter().map(move |lock| {
+                let (is_shared, range, pid) = (!lock.exclusive, (lock.range.start, lock.range.end), lock.pid);
+                Note::Lock {
+                    ino,
+                    owner,
+                    is_lost,
+                    lease,
+                    has_dropped_writes,
+                    is_shared,
+                    range,
+                    pid,
+                    handle,
+                    uid,
+                }
+            })
+        })
     }
 
     pub fn all_mut(&mut self) -> impl Iterator<Item = &mut Holding> {

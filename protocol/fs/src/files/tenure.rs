@@ -38,6 +38,8 @@ pub(crate) struct Tenure {
     has_missed_grant: Cell<bool>,
     /// The lease under which the mark was last set. It may have gone since, with an emptying.
     mark: Cell<Option<LeaseId>>,
+    /// The mark is that of an earlier process of this node.
+    pub must_adopt_mark: Cell<bool>,
     /// The latest [`Attr::version`] that has been seen under a token, and the size then.
     version: Cell<u64>,
     size: Cell<u64>,
@@ -114,6 +116,7 @@ impl Tenure {
 
     pub fn note_marked(&self, lease: LeaseId) {
         self.mark.set(Some(lease));
+        self.must_adopt_mark.set(false);
     }
 
     pub fn note_unmarked(&self) {
@@ -160,11 +163,13 @@ impl Tenure {
     }
 
     pub fn strand(&self) {
-        self.strand_at(self.basis());
+        self.stranded_at.set(Some(self.basis()));
     }
 
-    pub fn strand_at(&self, basis: u64) {
-        self.stranded_at.set(Some(basis));
+    pub fn inherit(&self, basis: u64, is_marked: bool) {
+        self.version.set(basis);
+        self.mark.set(is_marked.then(LeaseId::default));
+        self.must_adopt_mark.set(is_marked);
     }
 
     /// The stranded writes have a token again, or there are none left.

@@ -36,7 +36,7 @@ impl Session {
             let only_waits = locker.is_some_and(|it| file.locks.borrow().has_nothing_of(it, handle));
             let is_spared = !may_have_written && (only_waits || error == Error::NoSpace);
             if (opened.access.can_write() || locker.is_some()) && !is_spared {
-                opened.fail(error);
+                opened.set_failure(Some(error));
             }
         }
         // The kernel has seen the size and the bytes that they would have made.
@@ -44,9 +44,10 @@ impl Session {
         self.0.kernel.fence(file.ino);
     }
 
-    /// Fences a file for stores that the kernel has handed over, and that will never reach the buffer.
-    pub fn lose_stores(&self, file: &File, error: Error) {
-        self.record_loss(file, error, &self.0.files.mappers(file).iter().filter_map(|it| it.user).collect());
+    /// Fences a file for writes that are not in the buffer: stores that cannot be taken, or those of an earlier process.
+    pub fn lose_writes(&self, file: &File, error: Error) {
+        let writers = self.0.files.handles_of(file).into_iter().filter(|it| it.access.can_write());
+        self.record_loss(file, error, &writers.filter_map(|it| it.user).collect());
         self.fence(file, error);
     }
 
@@ -63,6 +64,7 @@ impl Session {
             for holding in locked.locks.borrow_mut().all_mut() {
                 holding.has_dropped_writes |= locked.ino == file.ino || holding.user.is_among(users);
             }
+            self.note_change_of_locks(&locked);
         }
     }
 }

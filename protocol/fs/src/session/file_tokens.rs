@@ -66,6 +66,7 @@ impl Session {
                 && !file.is_committing()
             {
                 file.tenure.note_seen(&view.attr);
+                file.update_note();
             }
         }
     }

@@ -19,7 +19,7 @@ impl Session {
     /// The lease has changed.
     pub(super) fn reclaim_locks(&self) {
         for file in self.0.files.all().iter().filter(|file| self.has_locks_in_doubt(file)) {
-            self.0.unsure_files.borrow_mut().insert(file.ino);
+            self.doubt_locks(file);
             if !file.is_reclaiming.replace(true) {
                 self.host().spawn(self.clone().keep_reclaiming(self.0.files.count_open(file.ino)));
             }
@@ -50,7 +50,7 @@ impl Session {
                 }
                 Err(_) => self.lose_locks(file, owner),
             }
-            self.0.locks_changed.notify();
+            self.note_change_of_locks(file);
         }
         file.is_reclaiming.set(false);
     }
@@ -68,8 +68,15 @@ impl Session {
         locked.locks.borrow_mut().of_mut(owner).into_iter().for_each(|holding| holding.is_lost = true);
     }
 
-    pub fn note_change_of_locks(&self) {
+    /// The file may have a lock that is lost or in doubt.
+    pub fn doubt_locks(&self, file: &File) {
+        self.0.unsure_files.borrow_mut().insert(file.ino);
+    }
+
+    /// Returns whether a successor would know of them all.
+    pub fn note_change_of_locks(&self, file: &File) -> bool {
         self.0.locks_changed.notify();
+        file.notes_of_locks.set(file.locks.borrow().notes(file.ino))
     }
 
     /// Ends a moment after a lock has been taken, given up, given back or lost.

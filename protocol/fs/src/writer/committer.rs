@@ -63,6 +63,9 @@ impl Writer {
         if let Some(version) = tenure.untold_loss() {
             return Step::Mark(Marking::Lost(Basis { version, mode: WriteMode::Write }));
         }
+        if tenure.must_adopt_mark.get() {
+            return Step::Mark(Marking::Adopt);
+        }
         let first = buffer.batches.front();
         if let Some(index) = first.and_then(Batch::truncation).map(|_| 0).or(buffer.emptying_behind_stuck()) {
             return Step::Truncate(index);

@@ -71,7 +71,7 @@ impl Writer {
     }
 
     pub fn lose_stores(&self, file: &File, error: Error) {
-        self.session.lose_stores(file, error);
+        self.session.lose_writes(file, error);
         self.start_committer(file);
     }
 

@@ -131,10 +131,10 @@ impl Writer {
         match (self.session.submit(order).await.outcome, marking) {
             (Ok(Done::Withdrawn), _) => {}
             (_, Marking::Lost(basis)) => tenure.note_loss_told(basis.version),
-            (_, Marking::Set(_)) => tenure.note_marked(lease),
+            (_, Marking::Set(_) | Marking::Adopt) => tenure.note_marked(lease),
             _ => tenure.note_unmarked(),
         }
-        file.changed.notify();
+        file.note_change();
     }
 
     /// `None` if it has had to wait, by when the committer may have something else to do.

@@ -19,6 +19,7 @@ use larkfs_host::{Budget, Signal};
 
 use crate::error::Result;
 use crate::ids::{Fh, Vnode};
+use crate::notes::{Note, Noted};
 use crate::pages::{FilePages, PAGE_BYTES, WHOLE_FILE};
 use crate::vfs::Vfs;
 use crate::vnodes::Role;
@@ -38,6 +39,8 @@ enum Mapper {
 
 pub(crate) struct Stores {
     mappers: RefCell<BTreeMap<Fh, Mapper>>,
+    /// From the first write-back on.
+    noted: RefCell<Option<Option<Noted>>>,
     /// Where the pages differ from the client's bytes because of a change that is under way.
     ignored: RefCell<Vec<Range<u64>>>,
     /// The kernel holds write-backs back meanwhile.
@@ -54,9 +57,22 @@ pub(crate) struct Stores {
 
 impl Default for Stores {
     fn default() -> Stores {
-        let (mappers, ignored, is_truncating, arrived, taken, saved, answered, changed) = Default::default();
+        let (mappers, noted, ignored, is_truncating, arrived, taken, saved, answered, changed) =
+            Default::default();
         let (taking, saving) = (Budget::new(1), Budget::new(1));
-        Stores { mappers, ignored, is_truncating, arrived, taken, saved, answered, taking, saving, changed }
+        Stores {
+            mappers,
+            noted,
+            ignored,
+            is_truncating,
+            arrived,
+            taken,
+            saved,
+            answered,
+            taking,
+            saving,
+            changed,
+        }
     }
 }
 
@@ -118,6 +134,9 @@ impl Vfs {
         let stores = &pages.writing.stores;
         let (number, ignored) = (stores.count(&stores.arrived), stores.ignored.borrow().clone());
         scopeguard::defer!(_ = stores.count(&stores.answered));
+        if stores.noted.borrow().is_none() {
+            self.note_stored_to(&pages, false);
+        }
         let must_save = stores.mappers.borrow().values().any(|&mapper| mapper != Mapper::Open);
         if must_save && pages.is_being_swept() && stores.answered.get() + 1 == number {
             // A program is making pages dirty again, and the sweep would wait for one commit each.
@@ -157,7 +176,7 @@ impl Vfs {
         new: Bytes,
         mut ignored: Vec<Range<u64>>,
     ) -> Result<()> {
-        let (handle, end) = (self.handles.resolve(fh).await?, offset + new.len() as u64);
+        let (handle, end) = (fh.handle(), offset + new.len() as u64);
         debug_assert!(offset.is_multiple_of(PAGE_BYTES));
         ignored.retain(|it| it.start < end && offset < it.end);
         // No other machine can have changed a writer's pages, so it does no harm to save them whole.
@@ -173,12 +192,7 @@ impl Vfs {
             old = Some(Bytes::from(bytes));
         }
         // The kernel does not say who has stored. It may have been a program whose handle has failed.
-        let mappers = Vec::from_iter(pages.writing.stores.mappers.borrow().keys().copied());
-        for mapper in mappers {
-            if let Ok(handle) = self.handles.resolve(mapper).await {
-                self.client.check(handle)?;
-            }
-        }
+        pages.writing.stores.mappers.borrow().keys().try_for_each(|it| self.client.check(it.handle()))?;
         Ok(self.client.write_stores(pages.vnode().ino(), offset, old, new).await?)
     }
 
@@ -201,11 +215,11 @@ impl Vfs {
     }
 
     /// For a request that must not overtake the write-backs that came before it.
-    pub(crate) async fn handle_after_stores(&self, vnode: Vnode, fh: Fh) -> Result<Handle> {
+    pub(crate) async fn handle_after_stores(&self, vnode: Vnode, fh: Fh) -> Handle {
         if let Some(pages) = self.pages.of(vnode) {
             pages.writing.stores.taken().await;
         }
-        self.handles.resolve(fh).await
+        fh.handle()
     }
 
     /// Like [`FilePages::sweep`], but it ends only once the client has the stores to those pages.
@@ -255,6 +269,19 @@ impl Vfs {
         stores.taken().await;
     }
 
+    pub(crate) fn note_stored_to(&self, pages: &FilePages, retires: bool) {
+        let vnode = pages.vnode();
+        let is_retired = self.vnodes.with(vnode, |known| {
+            known.role = if retires { Role::Retired } else { known.role };
+            known.role == Role::Retired
+        });
+        pages
+            .writing
+            .stores
+            .noted
+            .replace(Some(self.lapses.notes.write(&Note::StoredTo { vnode, is_retired })));
+    }
+
     /// The file's unsaved writes have been dropped, so the kernel's pages and size are false.
     ///
     /// A program that has stored to a mapping can be told so only by `SIGBUS`. So such a vnode is retired: none of its pages
@@ -262,8 +289,8 @@ impl Vfs {
     pub(crate) fn fence(&self, ino: Ino) {
         for pages in self.pages.all_of(ino) {
             let (vfs, vnode) = (self.shared(), pages.vnode());
-            if pages.may_have_stores() && pages.writing.stores.arrived.get() > 0 {
-                self.vnodes.with(vnode, |known| known.role = Role::Retired);
+            if pages.may_have_stores() && pages.writing.stores.noted.borrow().is_some() {
+                self.note_stored_to(&pages, true);
             }
             let swept = self.sweep_with_stores(&pages, WHOLE_FILE);
             self.host.spawn(async move {

@@ -1,0 +1,75 @@
+//! Going on where an earlier process of this node has left off.
+//!
+//! Its files and locks are set up as they were under its last lease. What follows is then as after any lapse: locks are
+//! reclaimed or lost, and stores are saved unless they have been overtaken. Only its buffered writes have gone.
+
+use std::collections::BTreeSet;
+
+use larkfs_base::Ino;
+use larkfs_meta::Lock;
+
+use super::Client;
+use crate::files::{Holding, Reading, User};
+use crate::{Access, Error, Handle, Note};
+
+/// These must come in the step in which the client is started.
+impl Client {
+    /// A directory has no `access`.
+    pub fn inherit_handle(&self, handle: Handle, ino: Ino, access: Option<Access>) {
+        self.parts.files.reserve_handle(handle);
+        let Some(access) = access else { return self.parts.listings.add_handle(handle, ino, self.user().0) };
+        let open = self.parts.files.count_open(ino);
+        let reading = Reading::new(&open.file);
+        self.parts.files.insert_handle(handle, open, reading, access, self.user);
+    }
+
+    /// After the handles.
+    pub fn inherit(&self, notes: BTreeSet<Note>) {
+        let (files, mut whole) = (&self.parts.files, BTreeSet::new());
+        for note in notes {
+            match note {
+                Note::Lock {
+                    owner,
+                    is_lost,
+                    lease,
+                    has_dropped_writes,
+                    is_shared,
+                    range,
+                    pid,
+                    handle,
+                    uid,
+                    ..
+                } => {
+                    // Otherwise it was being given up.
+                    let Ok(opened) = files.opened(handle) else { continue };
+                    let holding =
+                        Holding { is_lost, has_dropped_writes, ..Holding::new(lease, handle, User(uid)) };
+                    let lock = Lock { owner, range: range.0..range.1, exclusive: !is_shared, pid };
+                    opened.locker.set(Some(owner));
+                    opened.file().locks.borrow_mut().add(holding, lock);
+                }
+                Note::Failed { handle, for_good } => {
+                    let error = if for_good { Error::WritesLost } else { Error::LockLost };
+                    files.opened(handle).iter().for_each(|opened| opened.set_failure(Some(error)));
+                }
+                Note::Written { ino, has_unsaved, is_marked, basis } => {
+                    files.file(ino).inspect(|file| file.tenure.inherit(basis, is_marked));
+                    if has_unsaved {
+                        whole.remove(&ino)
+                    } else {
+                        whole.insert(ino)
+                    };
+                }
+            }
+        }
+        for file in files.all() {
+            if files.is_open_for_writing(&file) && !whole.contains(&file.ino) {
+                self.parts.session.lose_writes(&file, Error::WritesLost);
+            }
+            self.parts.session.note_change_of_locks(&file);
+            self.parts.session.doubt_locks(&file);
+            self.parts.writer.start_committer(&file);
+            file.update_note();
+        }
+    }
+}
