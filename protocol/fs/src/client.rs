@@ -21,7 +21,7 @@ use crate::files::{OpenFiles, Reading, User};
 use crate::locks::Locks;
 use crate::metadata::Metadata;
 use crate::readdir::Listings;
-use crate::reader::Reader;
+use crate::reader::{PinnedPages, Reader};
 use crate::session::Session;
 use crate::traffic::Traffic;
 use crate::writer::Writer;
@@ -449,6 +449,11 @@ impl Client {
     /// What the kernel's clean pages hold. It waits for no token, so a drop may wait for it.
     pub async fn read_pages(&self, handle: Handle, offset: u64, len: usize) -> Result<Rope> {
         self.parts.reader.read_pages(handle, offset, len).await
+    }
+
+    /// Keeps what [`Client::read_pages`] would give at present.
+    pub async fn pin_pages(&self, ino: Ino) -> Result<PinnedPages> {
+        self.parts.reader.pin_pages(ino).await
     }
 
     /// A read whose bytes the kernel keeps until [`Kernel::drop_pages`](crate::Kernel::drop_pages). It waits for a token

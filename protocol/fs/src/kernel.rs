@@ -24,6 +24,12 @@ pub trait Kernel {
     /// [handed over](crate::Client::write_stores). It must not wait for a call that waits for a token.
     fn drop_pages(&self, ino: Ino) -> Forgetting;
 
+    /// Another node's parting commit waits for this, and will change the file before its pages have gone. Stores can then be
+    /// told from old bytes only by what has been [pinned](crate::Client::pin_pages).
+    fn pin_pages(&self, _ino: Ino) -> LocalBoxFuture<'static, ()> {
+        future::ready(()).boxed_local()
+    }
+
     /// A token is about to go, of a file that is open for writing. The kernel splits some writes, and none should be half
     /// done from when this ends until its result is dropped.
     fn pause_writes(&self, _ino: Ino) -> LocalBoxFuture<'static, Box<dyn Any>> {

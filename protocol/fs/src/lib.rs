@@ -43,5 +43,6 @@ pub use larkfs_meta::{
     MappedIds, Name, NewInode, Refusal, Revocation, SetAttr, Unlinked, WriteMode, XattrMode, Xattrs,
 };
 pub use notes::Note;
+pub use reader::PinnedPages;
 pub use session::MOVES_ANNOUNCED_FOR;
 pub use types::{Access, Allocate, DirEntry, Handle, Place, Saving, Seek, Usage};

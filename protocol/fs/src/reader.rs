@@ -19,6 +19,7 @@ use larkfs_meta::{Data, Found, INLINE_BYTES_MAX, Purpose, Query, Refusal, Segmen
 use larkfs_store::{Depth, census};
 
 use self::next_files::Sequences;
+pub use self::pages::PinnedPages;
 pub(crate) use self::plan::Plan;
 use crate::files::edit::Paint;
 use crate::files::{File, OpenFile, OpenFiles};

@@ -208,6 +208,7 @@ impl FilePages {
     pub fn note_fill(&self, thread: u32, asked: Range<u64>, end: u64) {
         self.note_present(&asked);
         widen(&mut self.extent.borrow_mut().filled, &asked);
+        self.writing.originals.unpin();
         self.extent.borrow_mut().refilled.iter_mut().for_each(|refilled| widen(refilled, &asked));
         if end < asked.end {
             self.padding.note_fill(end..asked.end);

@@ -8,9 +8,10 @@
 //! |---|---|
 //! | `appends` | Which writes are appends. |
 //! | `pauses` | Taking the inode's lock, so that a token goes between two calls. |
-//! | `stores` | Stores to mappings. |
+//! | `stores`, `originals` | Stores to mappings, and what their pages held before. |
 
 mod appends;
+mod originals;
 mod pauses;
 mod stores;
 
@@ -26,6 +27,7 @@ use larkfs_fs::{
 use scopeguard::ScopeGuard;
 
 use self::appends::FormerEnds;
+use self::originals::Originals;
 use self::pauses::Pauses;
 use self::stores::Stores;
 use crate::error::{Error, Result};
@@ -61,6 +63,7 @@ pub struct AllocateMode {
 #[derive(Default)]
 pub(crate) struct Writing {
     former_ends: FormerEnds,
+    pub originals: Originals,
     pauses: Pauses,
     pub stores: Stores,
 }
@@ -96,6 +99,7 @@ impl Vfs {
                 // A cached append may come in pieces, between which no other machine must append.
                 _ => self.acquire(&pages, handle, WriteMode::Write).await?,
             }
+            pages.writing.originals.unpin();
 
             let start = if place == Place::End { self.client.size(vnode.ino()) } else { Some(offset) };
             let lands = start.map_or(aim.clone(), |start| start..start + len);

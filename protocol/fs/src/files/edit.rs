@@ -19,6 +19,7 @@ pub(crate) enum Edit {
 }
 
 /// What an edit shows to a read.
+#[derive(Clone)]
 pub(crate) enum Paint {
     Bytes(Rope),
     Hole,

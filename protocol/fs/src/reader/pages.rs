@@ -3,12 +3,29 @@
 //! They are filled only under a token, and dropped when it is let go. Pages have no timeout, so
 //! dropping them when the lease lapses is left to the mount, which can do it for a stopped node too.
 
-use larkfs_base::Rope;
+use larkfs_base::{Ino, Rope};
+use larkfs_cache::Location;
 
-use super::{Destination, Reader};
-use crate::{Handle, Result};
+use super::{Destination, Fetching, Plan, Reader};
+use crate::{Error, Handle, Result};
+
+/// A file as it once was. It can be read until the cleaner removes its segments.
+pub struct PinnedPages(Reader, Plan);
+
+impl PinnedPages {
+    /// `offset` is the start of a page.
+    pub async fn read(&self, offset: u64, len: usize) -> Result<Rope> {
+        let (reader, plan) = (&self.0, self.1.narrowed(offset..offset + len as u64));
+        plan.fetch(reader.session.host(), &reader.cache, Location::Trusted).await.or(Err(Error::DataLost))
+    }
+}
 
 impl Reader {
+    pub async fn pin_pages(&self, ino: Ino) -> Result<PinnedPages> {
+        let open = self.files.count_open(ino);
+        Ok(PinnedPages(self.clone(), self.plan(&open.file, 0..u64::MAX, Fetching::Afterwards).await?))
+    }
+
     pub async fn fill_pages(&self, handle: Handle, offset: u64, len: usize) -> Result<Rope> {
         let opened = self.files.opened(handle)?;
         let file = opened.file();

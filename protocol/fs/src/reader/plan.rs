@@ -103,6 +103,29 @@ impl Plan {
         self.parts.extend(bytes.map(|bytes| (range.start, Part::Here(bytes))));
     }
 
+    /// The plan for `wanted`, which must begin at the start of a page.
+    pub fn narrowed(&self, wanted: Range<u64>) -> Plan {
+        let mut plan = Plan::new(wanted.clone(), self.file_size);
+        let common = |range: Range<u64>| {
+            Some(range.start.max(wanted.start)..range.end.min(wanted.end)).filter(|it| !it.is_empty())
+        };
+        for (&at, part) in self.parts.range(..wanted.end).rev() {
+            let Some(kept) = common(at..at + part.len()) else { break };
+            plan.parts.insert(kept.start, part.slice(kept.start - at..kept.end - at));
+        }
+        for (range, paint) in &self.coats {
+            let Some(kept) = common(range.clone()) else { continue };
+            let within = (kept.start - range.start) as usize..(kept.end - range.start) as usize;
+            let paint = if let Paint::Bytes(bytes) = paint {
+                Paint::Bytes(bytes.slice(within))
+            } else {
+                paint.clone()
+            };
+            plan.coats.push((kept, paint));
+        }
+        plan
+    }
+
     pub fn spans(&self) -> Vec<Span> {
         self.parts.values().filter_map(Part::span).collect()
     }

@@ -182,8 +182,7 @@ impl Vfs {
         // No other machine can have changed a writer's pages, so it does no harm to save them whole.
         let mut old = None;
         if !ignored.is_empty() || !self.client.holds_write(handle, WriteMode::Write) {
-            let mut bytes = self.client.read_pages(handle, offset, new.len()).await?.pieces().concat();
-            bytes.resize(new.len(), 0);
+            let mut bytes = pages.writing.originals.read(&self.client, handle, offset, new.len()).await?;
             for range in ignored {
                 let within =
                     (range.start.max(offset) - offset) as usize..(range.end.min(end) - offset) as usize;
@@ -193,7 +192,15 @@ impl Vfs {
         }
         // The kernel does not say who has stored. It may have been a program whose handle has failed.
         pages.writing.stores.mappers.borrow().keys().try_for_each(|it| self.client.check(it.handle()))?;
-        Ok(self.client.write_stores(pages.vnode().ino(), offset, old, new).await?)
+        self.client.write_stores(pages.vnode().ino(), offset, old, new.clone()).await?;
+        pages.writing.originals.note_taken(offset, &new);
+        Ok(())
+    }
+
+    pub(crate) async fn pin_pages(self: Rc<Self>, pages: Rc<FilePages>) {
+        if pages.may_have_stores() {
+            pages.writing.originals.pin(&self.client, pages.vnode().ino()).await;
+        }
     }
 
     /// Before Linux 6.16 `munmap` and `exit` wait for nothing, so whoever opens the file elsewhere must wait instead.

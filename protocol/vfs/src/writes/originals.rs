@@ -1,0 +1,72 @@
+//! What a page held before it was stored to.
+//!
+//! That is normally what the client would read, so nothing is kept. But another machine's parting commit changes the file
+//! before the pages have gone. The file's extents are pinned just before that, or its old bytes would pass for stores.
+
+use std::cell::RefCell;
+use std::collections::BTreeMap;
+use std::rc::Rc;
+
+use larkfs_base::{Bytes, Ino};
+use larkfs_fs::{Client, Handle, PinnedPages, Result};
+use larkfs_host::Budget;
+
+use crate::pages::PAGE_BYTES;
+
+const PAGE: usize = PAGE_BYTES as usize;
+
+pub(crate) struct Originals {
+    pinned: RefCell<Option<Result<Rc<PinnedPages>>>>,
+    /// The pages that have been written back since, by offset.
+    taken: RefCell<BTreeMap<u64, Bytes>>,
+    turn: Budget,
+}
+
+impl Default for Originals {
+    fn default() -> Originals {
+        Originals { pinned: RefCell::default(), taken: RefCell::default(), turn: Budget::new(1) }
+    }
+}
+
+impl Originals {
+    pub(super) async fn pin(&self, client: &Client, ino: Ino) {
+        let _turn = self.turn.take(1).await;
+        if self.pinned.borrow().is_none() {
+            self.pinned.replace(Some(client.pin_pages(ino).await.map(Rc::new)));
+        }
+    }
+
+    /// The kernel is getting a page under a token, so all older ones have gone.
+    pub fn unpin(&self) {
+        self.pinned.take();
+        self.taken.take();
+    }
+
+    pub(super) async fn read(
+        &self,
+        client: &Client,
+        handle: Handle,
+        offset: u64,
+        len: usize,
+    ) -> Result<Vec<u8>> {
+        let _turn = self.turn.take(1).await;
+        let pinned = self.pinned.borrow().clone();
+        let bytes = match pinned {
+            Some(pinned) => pinned?.read(offset, len).await?,
+            None => client.read_pages(handle, offset, len).await?,
+        };
+        let mut bytes = bytes.pieces().concat();
+        bytes.resize(len, 0);
+        for (at, page) in self.taken.borrow().range(offset..offset + len as u64) {
+            bytes[(at - offset) as usize..].iter_mut().zip(page).for_each(|(byte, taken)| *byte = *taken);
+        }
+        Ok(bytes)
+    }
+
+    pub(super) fn note_taken(&self, offset: u64, bytes: &Bytes) {
+        if self.pinned.borrow().is_some() {
+            let pages = bytes.chunks(PAGE).map(|page| bytes.slice_ref(page));
+            self.taken.borrow_mut().extend((offset..).step_by(PAGE).zip(pages));
+        }
+    }
+}
