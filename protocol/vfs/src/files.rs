@@ -111,6 +111,9 @@ impl Vfs {
             pages.note_present(&WHOLE_FILE);
             present.inspect(|attr| pages.padding.note_kept(attr.size));
         }
+        if was_closed {
+            pages.writing.former_ends.checked_at_lapse.set(self.lapses.count());
+        }
         if flags.access == AccessMode::ReadWrite {
             pages.writing.stores.add_mapper(fh, false);
         }

@@ -31,10 +31,11 @@ pub enum SystemCall {
     Rename,
     Chown,
     Stat,
-    /// `pwritev2` with `RWF_APPEND`.
-    Append,
-    /// `pwritev2` with `RWF_NOAPPEND`.
-    WriteInPlace,
+    /// `writev` and its kin. `appends` is for `RWF_APPEND` and `RWF_NOAPPEND`.
+    Write {
+        parts: u32,
+        appends: Option<bool>,
+    },
     Other,
     /// The thread cannot be seen, or its call's arguments are in memory, as for io_uring and AIO.
     Unknown,

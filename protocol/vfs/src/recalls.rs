@@ -16,7 +16,7 @@ use larkfs_meta::Token;
 
 use crate::ids::Vnode;
 use crate::notes::Note;
-use crate::pages::{FilePages, WHOLE_FILE};
+use crate::pages::{FilePages, STUCK_AFTER, WHOLE_FILE};
 use crate::settling::PATIENCE;
 use crate::vfs::Vfs;
 use crate::vnodes::Place;
@@ -62,7 +62,13 @@ impl Recalls {
     }
 
     fn settle(&self, ino: Ino) -> Forgetting {
-        self.briefly(ino, SETTLING_TIME_MAX, async |vfs, vnode| vfs.settle_unasked(vnode).await)
+        self.briefly(ino, SETTLING_TIME_MAX, async |vfs, vnode| {
+            vfs.settle_unasked(vnode).await;
+            if let Some(pages) = vfs.pages.of(vnode) {
+                let _or_its_holder_is_waiting =
+                    vfs.host.timeout(STUCK_AFTER, pages.writing.former_ends.passed()).await;
+            }
+        })
     }
 }
 

@@ -18,6 +18,7 @@ mod stores;
 use std::ops::Range;
 use std::pin::pin;
 use std::rc::Rc;
+use std::time::Duration;
 
 use futures::future::{Either, select};
 use larkfs_base::Bytes;
@@ -37,6 +38,9 @@ use crate::settling::PATIENCE;
 use crate::types::Origin;
 use crate::vfs::Vfs;
 use crate::vnodes::Role;
+
+/// A direct write is split if its bytes lie in more pages of memory than this, or than the machine's own limit.
+const REQUEST_PAGES_MIN: u64 = 256;
 
 /// The flags of a `WRITE` that is no write-back.
 #[derive(Debug, Clone, Copy, Default, PartialEq, Eq)]
@@ -62,7 +66,7 @@ pub struct AllocateMode {
 /// What these mechanisms know of one open vnode.
 #[derive(Default)]
 pub(crate) struct Writing {
-    former_ends: FormerEnds,
+    pub former_ends: FormerEnds,
     pub originals: Originals,
     pauses: Pauses,
     pub stores: Stores,
@@ -82,6 +86,7 @@ impl Vfs {
         let (pages, len) = (self.pages.of(vnode).ok_or(Error::Unusable)?, data.len() as u64);
         let (aim, is_cached) = (offset..offset + len, !flags.direct);
         let _changing = pages.begin_change();
+        let _locked = pages.writing.former_ends.begin_request();
         let _arriving =
             is_cached.then(|| (pages.begin_write(aim.clone()), Stores::ignore(&pages, aim.clone())));
         let unanswered = scopeguard::guard((), |()| self.host.spawn(pages.sweep(aim.clone())));
@@ -91,12 +96,16 @@ impl Vfs {
             if is_cached {
                 self.allow_for_sweep(vnode, len.next_multiple_of(PAGE_BYTES)).await?;
             }
-            let place = self.place(origin, &pages, handle, offset, flags.append).await?;
+            let place = self.place(origin, &pages, handle, &aim, flags.append).await?;
+            let may_go_on = self.may_go_on(origin, &aim, place, flags).await;
+            pages.writing.pauses.has_had_pieces.update(|has| has || may_go_on);
             self.client.wait_for_room(handle, data.len()).await?;
             match place {
-                Place::End if flags.direct => self.acquire(&pages, handle, WriteMode::Append).await?,
                 Place::End if self.client.is_amid_append(vnode.ino()) => {}
-                // A cached append may come in pieces, between which no other machine must append.
+                Place::End if flags.direct && !may_go_on => {
+                    self.acquire(&pages, handle, WriteMode::Append).await?
+                }
+                // No other machine must append between the pieces of an append.
                 _ => self.acquire(&pages, handle, WriteMode::Write).await?,
             }
             pages.writing.originals.unpin();
@@ -108,7 +117,13 @@ impl Vfs {
                 offset.min(lands.start)..aim.end.max(lands.end)
             });
             let revoke = revocation(flags.clears_set_ids);
-            Ok(self.client.write(handle, place, data, revoke, saving(&aim, place, flags)).await?)
+            let saving = match () {
+                // An `FSYNC` follows the last piece of a cached write.
+                () if may_go_on && (!flags.sync || is_cached && place == Place::End) => Saving::WithNext,
+                () if flags.sync => Saving::Now,
+                () => Saving::Later,
+            };
+            Ok(self.client.write(handle, place, data, revoke, saving).await?)
         }
         .await;
         let grows = written.is_ok() && aim.end > *self.kernel_sizes(vnode).start();
@@ -130,6 +145,11 @@ impl Vfs {
         let (_changing, _no_write_backs) = (pages.begin_change(), Stores::begin_truncation(&pages));
         let truncated = async {
             pages.writing.stores.taken().await;
+            if let Some(size) = set.size.filter(|_| fh.is_some())
+                && let Some(unchanged) = self.vet_truncation(origin, &pages, size).await?
+            {
+                return Ok(unchanged);
+            }
             Ok(match fh {
                 Some(fh) => {
                     self.client.setattr_through(self.handle_for_change(&pages, fh).await?, set).await?
@@ -185,6 +205,8 @@ impl Vfs {
             self.keep_paused(vnode).await;
             return Ok(());
         }
+        let pages = self.pages.of(vnode).ok_or(Error::Unusable)?;
+        let _locked = pages.writing.former_ends.begin_request();
         Ok(self.client.fsync(self.handle_after_stores(vnode, fh).await).await?)
     }
 
@@ -200,6 +222,24 @@ impl Vfs {
     /// Saves all that has been written on this machine.
     pub async fn syncfs(&self) -> Result<()> {
         Ok(self.client.sync().await?)
+    }
+
+    /// Whether the kernel may have split a write, and this is not its last piece.
+    async fn may_go_on(&self, origin: Origin, aim: &Range<u64>, place: Place, flags: WriteFlags) -> bool {
+        let len = aim.end - aim.start;
+        if !flags.direct {
+            // It does so after the first page, if it lacks the rest of that.
+            return aim.end.is_multiple_of(PAGE_BYTES) && len < PAGE_BYTES;
+        }
+        place == Place::End
+            && len >= REQUEST_PAGES_MIN
+            && match self.kernel.system_call(origin).await {
+                SystemCall::Write { parts, .. } => {
+                    len / PAGE_BYTES + 2 * u64::from(parts) >= REQUEST_PAGES_MIN
+                }
+                SystemCall::Unknown => true,
+                _ => len / PAGE_BYTES + 2 >= REQUEST_PAGES_MIN,
+            }
     }
 
     async fn handle_for_change(&self, pages: &FilePages, fh: Fh) -> Result<Handle> {
@@ -220,19 +260,8 @@ impl Vfs {
     async fn until_lapse(&self) {
         let lapses = self.lapses.count();
         while let Some(deadline) = self.lapses.deadline().filter(|_| self.lapses.count() == lapses) {
-            self.host.sleep_until(deadline).await;
+            self.host.sleep_until(deadline + Duration::from_micros(1)).await;
         }
-    }
-}
-
-/// The kernel splits a cached write after its first page, if it lacks the rest of that.
-fn saving(aim: &Range<u64>, place: Place, flags: WriteFlags) -> Saving {
-    let may_go_on = !flags.direct && aim.end.is_multiple_of(PAGE_BYTES) && aim.end - aim.start < PAGE_BYTES;
-    match () {
-        // An `FSYNC` follows the last piece.
-        () if may_go_on && (place == Place::End || !flags.sync) => Saving::WithNext,
-        () if flags.sync => Saving::Now,
-        () => Saving::Later,
     }
 }
 

@@ -120,14 +120,13 @@ pub async fn system_call(host: Host, thread: u32) -> SystemCall {
                 return SystemCall::Unknown;
             }
             Ok(libc::SYS_io_submit) => return SystemCall::Unknown,
-            Ok(libc::SYS_pwritev2) => {
-                let flags =
-                    call.split_whitespace().nth(6).and_then(|it| u64::from_str_radix(it.get(2..)?, 16).ok());
-                return match flags.map(|flags| flags as i32) {
-                    Some(flags) if flags & libc::RWF_APPEND != 0 => SystemCall::Append,
-                    Some(flags) if flags & libc::RWF_NOAPPEND != 0 => SystemCall::WriteInPlace,
-                    _ => SystemCall::Other,
-                };
+            Ok(number @ (libc::SYS_writev | libc::SYS_pwritev | libc::SYS_pwritev2)) => {
+                let argument =
+                    |index| u64::from_str_radix(call.split_whitespace().nth(index)?.get(2..)?, 16).ok();
+                let flags = argument(6).filter(|_| number == libc::SYS_pwritev2).unwrap_or(0) as i32;
+                let appends = (flags & (libc::RWF_APPEND | libc::RWF_NOAPPEND) != 0)
+                    .then_some(flags & libc::RWF_APPEND != 0);
+                return SystemCall::Write { parts: argument(3).unwrap_or(0) as u32, appends };
             }
             Ok(_) => return SystemCall::Other,
             // It is "running" until it has gone to sleep on its request.

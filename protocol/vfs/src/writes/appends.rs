@@ -1,14 +1,17 @@
-//! Which writes are appends.
+//! Requests that go by the kernel's copy of the size.
 //!
 //! A request says whether its descriptor has `O_APPEND`, but not whether its call has `RWF_APPEND` or `RWF_NOAPPEND`. The
-//! kernel aims an append at its own copy of the size, so a write that aims elsewhere is none. The flags matter only if it
-//! aims at a size that another machine has just made false, and only then is its system call looked at.
+//! kernel aims an append at its own size, so a write that aims elsewhere is none. The flags matter only if it aims at a size
+//! that another machine has just made false, and only then is its system call looked at. That shows no flags for AIO and
+//! io_uring, so such a request is refused if they would make a difference.
 
-use std::cell::RefCell;
-use std::ops::RangeInclusive;
+use std::cell::{Cell, RefCell};
+use std::ops::{Range, RangeInclusive};
 use std::rc::Rc;
 
-use larkfs_fs::{Handle, Place, WriteMode};
+use futures::future::OptionFuture;
+use larkfs_fs::{Attr, Handle, Place, Seek, WriteMode};
+use larkfs_host::Signal;
 
 use crate::error::{Error, Result};
 use crate::ids::ErrandId;
@@ -17,9 +20,35 @@ use crate::pages::FilePages;
 use crate::types::Origin;
 use crate::vfs::Vfs;
 
-/// Sizes that the kernel no longer has, and at which a call that has the inode's lock may have aimed.
+/// Sizes that the kernel no longer has, and by which a call that has the inode's lock may still go.
 #[derive(Default)]
-pub(super) struct FormerEnds(RefCell<Vec<Rc<RangeInclusive<u64>>>>);
+pub(crate) struct FormerEnds {
+    /// Each is shared for as long as the kernel may still have it.
+    sizes: RefCell<Vec<Rc<RangeInclusive<u64>>>>,
+    /// Where the last append would go on, if the kernel has split it, and its thread.
+    next_piece: Cell<Option<(u64, u32)>>,
+    /// [`Lapses::count`](crate::lapses::Lapses::count) when no call was going by an old size.
+    pub checked_at_lapse: Cell<u64>,
+    is_locked: Cell<bool>,
+    changed: Signal,
+}
+
+impl FormerEnds {
+    /// For a request that has the inode's lock. Whoever has that next goes by the present size.
+    pub(super) fn begin_request(&self) -> impl Drop {
+        self.is_locked.set(true);
+        self.changed.notify();
+        scopeguard::guard((), |()| {
+            self.is_locked.set(false);
+            self.sizes.borrow_mut().retain(|it| Rc::strong_count(it) > 1);
+        })
+    }
+
+    /// Waits until no call that begins from now on is in doubt.
+    pub async fn passed(&self) {
+        self.changed.wait_until(|| self.is_locked.get() || self.sizes.borrow().is_empty()).await
+    }
+}
 
 impl Vfs {
     pub(super) async fn place(
@@ -27,53 +56,92 @@ impl Vfs {
         origin: Origin,
         pages: &FilePages,
         handle: Handle,
-        offset: u64,
+        aim: &Range<u64>,
         has_o_append: bool,
     ) -> Result<Place> {
-        let (vnode, FormerEnds(former)) = (pages.vnode(), &pages.writing.former_ends);
-        let sizes = self.kernel_sizes(vnode);
-        let may_append = sizes.contains(&offset) || former.borrow().iter().any(|it| it.contains(&offset));
-        if has_o_append {
-            let appends = sizes == (offset..=offset)
-                || match self.kernel.system_call(origin).await {
-                    SystemCall::WriteInPlace => false,
-                    SystemCall::Unknown => may_append,
-                    _ => true,
-                };
-            return Ok(if appends { Place::End } else { Place::At(offset) });
-        }
-        self.acquire(pages, handle, WriteMode::Write).await?;
-        if !may_append || self.client.size(vnode.ino()) == Some(offset) {
-            return Ok(Place::At(offset));
-        }
-        match self.kernel.system_call(origin).await {
-            SystemCall::Append => Ok(Place::End),
-            // A node that has just started knows nothing of the kernel's size, but can ask.
-            SystemCall::Unknown
-                if sizes.start() == sizes.end()
-                    || self.kernel.peek(vnode).await.is_none_or(|copy| copy.size == offset) =>
-            {
-                Box::pin(self.settle_unasked(vnode)).await;
-                former.take();
-                Err(Error::TryAgain)
+        let (former, offset) = (&pages.writing.former_ends, aim.start);
+        let may_append =
+            former.next_piece.take() == Some((offset, origin.thread)) || self.was_end(pages, offset).await;
+        let is_clear = match has_o_append {
+            true => self.kernel_sizes(pages.vnode()) == (offset..=offset),
+            false => !may_append || self.is_end(pages, handle, offset).await?,
+        };
+        let call = if is_clear { SystemCall::Other } else { self.kernel.system_call(origin).await };
+        let appends = match call {
+            SystemCall::Write { appends: Some(appends), .. } => appends,
+            SystemCall::Unknown if has_o_append => may_append,
+            SystemCall::Unknown if !Box::pin(self.could_have_come_first(pages, handle, aim)).await => {
+                return Err(Box::pin(self.refuse_in_doubt(pages)).await);
             }
-            _ => Ok(Place::At(offset)),
+            _ => has_o_append,
+        };
+        former.next_piece.set(appends.then_some((aim.end, origin.thread)));
+        Ok(if appends { Place::End } else { Place::At(offset) })
+    }
+
+    /// After an asynchronous write has failed, the kernel itself truncates the file to its own size. That cannot be told
+    /// from a truncation through io_uring, and must cut nothing off. Returns the answer if it may be that.
+    pub(super) async fn vet_truncation(
+        &self,
+        origin: Origin,
+        pages: &FilePages,
+        size: u64,
+    ) -> Result<Option<Attr>> {
+        if !self.was_end(pages, size).await || self.kernel.system_call(origin).await != SystemCall::Unknown {
+            return Ok(None);
         }
+        let attr = self.client.peek(pages.vnode().ino()).await?;
+        if attr.size != size {
+            self.settle_after_lock(pages.vnode());
+            return Err(Error::TryAgain);
+        }
+        Ok(Some(attr))
+    }
+
+    async fn was_end(&self, pages: &FilePages, offset: u64) -> bool {
+        let (sizes, former) = (self.kernel_sizes(pages.vnode()), &pages.writing.former_ends.sizes);
+        // A node that has just started knows nothing of the kernel's size, but can ask.
+        let is_present = sizes.contains(&offset)
+            && (sizes.start() == sizes.end()
+                || self.kernel.peek(pages.vnode()).await.is_none_or(|it| it.size == offset));
+        is_present || former.borrow().iter().any(|it| it.contains(&offset))
+    }
+
+    async fn is_end(&self, pages: &FilePages, handle: Handle, offset: u64) -> Result<bool> {
+        self.acquire(pages, handle, WriteMode::Write).await?;
+        Ok(self.client.size(pages.vnode().ino()) == Some(offset))
+    }
+
+    /// Whether another machine has only lengthened the file past `aim` during this call. An append then belongs there too.
+    async fn could_have_come_first(&self, pages: &FilePages, handle: Handle, aim: &Range<u64>) -> bool {
+        let next_data = match self.client.seek(handle, aim.start, Seek::Data).await {
+            Err(larkfs_fs::Error::PastEnd) => self.client.size(pages.vnode().ino()),
+            found => found.ok(),
+        };
+        next_data >= Some(aim.end) && pages.writing.former_ends.checked_at_lapse.get() == self.lapses.count()
+    }
+
+    async fn refuse_in_doubt(&self, pages: &FilePages) -> Error {
+        self.settle_unasked(pages.vnode()).await;
+        pages.writing.former_ends.checked_at_lapse.set(self.lapses.count());
+        Error::TryAgain
     }
 
     /// The node may change the kernel's size, without the inode's lock, until the result is dropped.
     pub(crate) fn begin_resizing(&self, pages: Rc<FilePages>, sizes: RangeInclusive<u64>) -> impl Drop {
         let sizes = Rc::new(sizes);
-        pages.writing.former_ends.0.borrow_mut().push(sizes.clone());
-        scopeguard::guard((), move |()| {
-            let vnode = pages.vnode();
+        pages.writing.former_ends.sizes.borrow_mut().push(sizes.clone());
+        scopeguard::guard(sizes, move |sizes| {
+            let (vnode, sizes) = (pages.vnode(), Rc::downgrade(&sizes));
             let passed = self
                 .client
                 .is_open_for_writing(vnode.ino())
                 .then(|| self.kernel.touch(ErrandId::OTHER, vnode));
             self.host.spawn(async move {
-                futures::future::OptionFuture::from(passed).await;
-                pages.writing.former_ends.0.borrow_mut().retain(|it| !Rc::ptr_eq(it, &sizes));
+                OptionFuture::from(passed).await;
+                let former = &pages.writing.former_ends;
+                former.sizes.borrow_mut().retain(|it| !sizes.ptr_eq(&Rc::downgrade(it)));
+                former.changed.notify();
             })
         })
     }

@@ -1,6 +1,6 @@
 //! Letting a token go between two calls, and not in the middle of one.
 //!
-//! The kernel splits a cached write into several requests, and clears parts of pages after a truncation or a punch has been
+//! The kernel splits some writes into several requests, and clears parts of pages after a truncation or a punch has been
 //! answered. It holds the inode's lock meanwhile. So the node takes that lock by an `fsync` of its own, and leaves that
 //! unanswered for the length of the **pause**.
 
@@ -20,6 +20,7 @@ use crate::vfs::Vfs;
 
 #[derive(Default)]
 pub(super) struct Pauses {
+    pub has_had_pieces: Cell<bool>,
     wanted: Cell<usize>,
     /// Requests that have the inode's lock and are changing nothing: the node's own, and those that wait for a token.
     idle_holders: Cell<usize>,
@@ -44,7 +45,7 @@ impl Vfs {
             pages.writing.pauses.changed.notify();
         });
         let is_paused = || pauses.idle_holders.get() > 0;
-        if pages.may_have(&WHOLE_FILE) && !is_paused() {
+        if (pages.may_have(&WHOLE_FILE) || pauses.has_had_pieces.get()) && !is_paused() {
             let paused = pin!(pauses.changed.wait_until(is_paused));
             // Whoever has the lock may be waiting for the machine that waits for this.
             if self.host.timeout(PATIENCE, select(paused, self.kernel.fsync(pages.vnode()))).await.is_err() {
