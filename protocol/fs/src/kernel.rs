@@ -24,9 +24,9 @@ pub trait Kernel {
     /// [handed over](crate::Client::write_stores). It must not wait for a call that waits for a token.
     fn drop_pages(&self, ino: Ino) -> Forgetting;
 
-    /// Another node's parting commit waits for this, and will change the file before its pages have gone. Stores can then be
-    /// told from old bytes only by what has been [pinned](crate::Client::pin_pages).
-    fn pin_pages(&self, _ino: Ino) -> LocalBoxFuture<'static, ()> {
+    /// Another node's parting commit waits for this. It is like [`Kernel::drop_pages`], but must not wait for any commit. If
+    /// that leaves some pages, stores to them can be told from old bytes only by what is [pinned](crate::Client::pin_pages).
+    fn make_way(&self, _ino: Ino) -> LocalBoxFuture<'static, ()> {
         future::ready(()).boxed_local()
     }
 

@@ -103,8 +103,8 @@ impl larkfs_fs::Kernel for Recalls {
         self.for_each_open(ino, Vfs::pause_writes).map(|pauses| Box::new(pauses) as _).boxed_local()
     }
 
-    fn pin_pages(&self, ino: Ino) -> LocalBoxFuture<'static, ()> {
-        self.for_each_open(ino, Vfs::pin_pages).map(drop).boxed_local()
+    fn make_way(&self, ino: Ino) -> LocalBoxFuture<'static, ()> {
+        self.for_each_open(ino, Vfs::make_way).map(drop).boxed_local()
     }
 
     fn drain(&self, ino: Ino) -> LocalBoxFuture<'static, ()> {

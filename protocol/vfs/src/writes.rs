@@ -25,6 +25,7 @@ use larkfs_base::Bytes;
 use larkfs_fs::{
     Allocate, Attr, Capability, Handle, LockFamily, LockOwner, Place, Revocation, Saving, SetAttr, WriteMode,
 };
+use larkfs_host::{Budget, Permit};
 use scopeguard::ScopeGuard;
 
 use self::appends::FormerEnds;
@@ -33,6 +34,7 @@ use self::pauses::Pauses;
 use self::stores::Stores;
 use crate::error::{Error, Result};
 use crate::ids::{Fh, Vnode};
+use crate::kernel::SystemCall;
 use crate::pages::{FilePages, PAGE_BYTES, WHOLE_FILE};
 use crate::settling::PATIENCE;
 use crate::types::Origin;
@@ -70,6 +72,21 @@ pub(crate) struct Writing {
     pub originals: Originals,
     pauses: Pauses,
     pub stores: Stores,
+}
+
+/// Lets one task go at a time, in the order of asking.
+struct Turns(Budget);
+
+impl Default for Turns {
+    fn default() -> Turns {
+        Turns(Budget::new(1))
+    }
+}
+
+impl Turns {
+    async fn take(&self) -> Permit {
+        self.0.take(1).await
+    }
 }
 
 impl Vfs {
@@ -206,7 +223,7 @@ impl Vfs {
             return Ok(());
         }
         let pages = self.pages.of(vnode).ok_or(Error::Unusable)?;
-        let _locked = pages.writing.former_ends.begin_request();
+        let _locked = (pages.writing.former_ends.begin_request(), pages.writing.pauses.idle());
         Ok(self.client.fsync(self.handle_after_stores(vnode, fh).await).await?)
     }
 

@@ -125,3 +125,28 @@ fn appends_that_the_kernel_splits_stay_whole() {
         assert!(records.into_iter().eq((1..=PROGRAMS * RECORDS).map(|it| vec![it as u8; RECORD_BYTES])));
     })
 }
+
+/// Each counts in a byte of its own, and all those are in one page.
+#[test]
+fn a_store_is_in_every_mapping_once_it_is_saved() {
+    on_many_kernels(|world, stations| {
+        stations[4].save("counts", [0; PROGRAMS]);
+        let saved = Rc::new([const { Cell::new(0) }; PROGRAMS]);
+        together(world, stations, async move |me, it| {
+            for count in 1..30 {
+                let file = it.open("counts", flags(AccessMode::ReadWrite)).await.unwrap();
+                file.store(me as u64, &[count]).await.unwrap();
+                for _ in 0..3 {
+                    let (floor, seen) =
+                        (saved.each_ref().map(Cell::get), file.load(0, PROGRAMS).await.unwrap());
+                    assert!(
+                        floor.iter().zip(&seen).all(|(floor, seen)| floor <= seen),
+                        "{seen:?} after {floor:?}"
+                    );
+                }
+                file.close().await.unwrap();
+                saved[me].set(count);
+            }
+        })
+    })
+}

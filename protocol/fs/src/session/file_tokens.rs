@@ -92,7 +92,7 @@ impl Session {
                 session.give_up(&open.file, false, true).await;
                 drop(dropping);
             });
-            self.0.kernel.pin_pages(ino).await;
+            self.0.kernel.make_way(ino).await;
         } else if tokens.contains(&Token::Unsaved(ino)) {
             self.collect_stores(ino).await;
             file.await_verdict().await;

@@ -9,28 +9,23 @@ use std::rc::Rc;
 
 use larkfs_base::{Bytes, Ino};
 use larkfs_fs::{Client, Handle, PinnedPages, Result};
-use larkfs_host::Budget;
 
+use super::Turns;
 use crate::pages::PAGE_BYTES;
 
 const PAGE: usize = PAGE_BYTES as usize;
 
+#[derive(Default)]
 pub(crate) struct Originals {
     pinned: RefCell<Option<Result<Rc<PinnedPages>>>>,
     /// The pages that have been written back since, by offset.
     taken: RefCell<BTreeMap<u64, Bytes>>,
-    turn: Budget,
-}
-
-impl Default for Originals {
-    fn default() -> Originals {
-        Originals { pinned: RefCell::default(), taken: RefCell::default(), turn: Budget::new(1) }
-    }
+    turn: Turns,
 }
 
 impl Originals {
     pub(super) async fn pin(&self, client: &Client, ino: Ino) {
-        let _turn = self.turn.take(1).await;
+        let _turn = self.turn.take().await;
         if self.pinned.borrow().is_none() {
             self.pinned.replace(Some(client.pin_pages(ino).await.map(Rc::new)));
         }
@@ -49,7 +44,7 @@ impl Originals {
         offset: u64,
         len: usize,
     ) -> Result<Vec<u8>> {
-        let _turn = self.turn.take(1).await;
+        let _turn = self.turn.take().await;
         let pinned = self.pinned.borrow().clone();
         let bytes = match pinned {
             Some(pinned) => pinned?.read(offset, len).await?,

@@ -22,13 +22,13 @@ use crate::vfs::Vfs;
 pub(super) struct Pauses {
     pub has_had_pieces: Cell<bool>,
     wanted: Cell<usize>,
-    /// Requests that have the inode's lock and are changing nothing: the node's own, and those that wait for a token.
+    /// Requests that have the inode's lock and are changing nothing: each `FSYNC`, and those that wait for a token.
     idle_holders: Cell<usize>,
     changed: Signal,
 }
 
 impl Pauses {
-    fn idle(&self) -> impl Drop {
+    pub fn idle(&self) -> impl Drop {
         self.idle_holders.update(|count| count + 1);
         self.changed.notify();
         scopeguard::guard((), |()| self.idle_holders.update(|count| count - 1))

@@ -15,12 +15,14 @@ use std::rc::Rc;
 use futures::future::select;
 use larkfs_base::{Bytes, Ino};
 use larkfs_fs::{Handle, WriteMode};
-use larkfs_host::{Budget, Signal};
+use larkfs_host::Signal;
 
+use super::Turns;
 use crate::error::Result;
 use crate::ids::{Fh, Vnode};
 use crate::notes::{Note, Noted};
 use crate::pages::{FilePages, PAGE_BYTES, WHOLE_FILE};
+use crate::settling::PATIENCE;
 use crate::vfs::Vfs;
 use crate::vnodes::Role;
 
@@ -37,6 +39,7 @@ enum Mapper {
     Announced,
 }
 
+#[derive(Default)]
 pub(crate) struct Stores {
     mappers: RefCell<BTreeMap<Fh, Mapper>>,
     /// From the first write-back on.
@@ -45,35 +48,16 @@ pub(crate) struct Stores {
     ignored: RefCell<Vec<Range<u64>>>,
     /// The kernel holds write-backs back meanwhile.
     is_truncating: Cell<bool>,
+    /// Other machines' commits that wait for the pages to go. No write-back may wait for a commit meanwhile.
+    making_way: Cell<u64>,
     /// How many write-backs have come this far.
     arrived: Cell<u64>,
     taken: Cell<u64>,
     saved: Cell<u64>,
     answered: Cell<u64>,
-    taking: Budget,
-    saving: Budget,
+    taking: Turns,
+    saving: Turns,
     changed: Signal,
-}
-
-impl Default for Stores {
-    fn default() -> Stores {
-        let (mappers, noted, ignored, is_truncating, arrived, taken, saved, answered, changed) =
-            Default::default();
-        let (taking, saving) = (Budget::new(1), Budget::new(1));
-        Stores {
-            mappers,
-            noted,
-            ignored,
-            is_truncating,
-            arrived,
-            taken,
-            saved,
-            answered,
-            taking,
-            saving,
-            changed,
-        }
-    }
 }
 
 impl Stores {
@@ -145,7 +129,7 @@ impl Vfs {
         let (vfs, file) = (self.shared(), pages.clone());
         let done = self.detach(async move {
             let stores = &file.writing.stores;
-            let turn = stores.taking.take(1).await;
+            let turn = stores.taking.take().await;
             let is_retired = || vfs.vnodes.get(vnode, |known| known.role) == Some(Role::Retired);
             if !is_retired()
                 && vfs.take_stores(&file, fh, offset, data, ignored).await.is_err()
@@ -157,14 +141,16 @@ impl Vfs {
             drop(turn);
             if must_save {
                 // One save serves all that have been taken during the one before.
-                let _turn = stores.saving.take(1).await;
+                let _turn = stores.saving.take().await;
                 if stores.saved.get() < number {
                     stores.saved.set(stores.taken.get());
                     let _its_handles_report_that = vfs.client.save(vnode.ino()).await;
                 }
             }
         });
-        select(pin!(done), pin!(self.until_lapse())).await;
+        let is_in_the_way =
+            stores.changed.wait_until(|| stores.making_way.get() > 0 && stores.taken.get() >= number);
+        select(pin!(done), select(pin!(is_in_the_way), pin!(self.until_lapse()))).await;
         Ok(())
     }
 
@@ -197,9 +183,21 @@ impl Vfs {
         Ok(())
     }
 
-    pub(crate) async fn pin_pages(self: Rc<Self>, pages: Rc<FilePages>) {
-        if pages.may_have_stores() {
-            pages.writing.originals.pin(&self.client, pages.vnode().ino()).await;
+    /// See [`larkfs_fs::Kernel::make_way`]. The sweep sticks behind a truncation, and while stores wait for room.
+    pub(crate) async fn make_way(self: Rc<Self>, pages: Rc<FilePages>) {
+        let stores = &pages.writing.stores;
+        stores.count(&stores.making_way);
+        scopeguard::defer!(stores.making_way.update(|count| count - 1));
+        let mut swept = pin!(self.detach(self.sweep_with_stores(&pages, WHOLE_FILE)));
+        loop {
+            let taken = stores.taken.get();
+            if self.host.timeout(PATIENCE, &mut swept).await.is_ok() {
+                return;
+            }
+            if stores.is_truncating.get() || stores.are_waiting() && stores.taken.get() == taken {
+                self.host.meters().add("mount_pages_pinned", 1);
+                return pages.writing.originals.pin(&self.client, pages.vnode().ino()).await;
+            }
         }
     }
 
