@@ -67,7 +67,10 @@ class Writer(threading.Thread):
 def await_progress(databases):
     counts = lambda: [sum(len(writer.confirmed) for writer in writers) for writers in databases]
     before = counts()
-    eventually(lambda: all(now >= then + 5 for now, then in zip(counts(), before)))
+    try:
+        eventually(lambda: all(now >= then + 5 for now, then in zip(counts(), before)))
+    finally:
+        print(f"the commits have gone from {before} to {counts()}", flush=True)
 
 
 def torment(databases, strikes):
