@@ -10,6 +10,8 @@ from scenario import *
 
 RWF_NOAPPEND = 0x20
 MIB = 1 << 20
+# The node may not learn their flags, and so refuses one that is aimed at an end which another machine has just moved.
+UNSEEN_WRITES = ASYNCHRONOUS_WRITES if IS_NEW_MOUNT else [ring_write]
 
 
 def plain_write(descriptor, data, offset, flags=0):
@@ -120,7 +122,7 @@ def nor_on_a_save_that_its_paused_node_has_missed(a, b, *_):
     for write in ALL_WRITES:
         with descriptor(b / "f", os.O_TRUNC) as file:
             error = during_pause(1, lambda: append(a / "f", b"one "), lambda: write(file, b"two", 0, os.RWF_APPEND))
-            assert not error or (write == ring_write and error.errno == errno.EAGAIN), error
+            assert not error or (write in UNSEEN_WRITES and error.errno == errno.EAGAIN), error
         equal((a / "f").read_bytes(), b"one " if error else b"one two")
 
 
@@ -150,7 +152,7 @@ def nor_on_a_save_that_overtakes_it_by_any_time(a, b, *_):
             finally:
                 held.release()
             error = outcome.exception()
-            assert not error or (write == ring_write and error.errno == errno.EAGAIN), error
+            assert not error or (write in UNSEEN_WRITES and error.errno == errno.EAGAIN), error
         equal((a / "f").read_bytes(), b"> one " if error else b"> one two")
 
 

@@ -1,10 +1,10 @@
 //! Overwrites. Every cell has one writer at a time, so it must show the latest write that is owed
 //! to the reader, or a later one.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 
 use super::writes::{Write, Writes};
-use super::{Promise, Report};
+use super::{DOUBT_TIME, Promise, Report};
 use crate::content::{CELL_BYTES, Mark, Run};
 use crate::history::Shared;
 use crate::{Call, Event, History, Nanos, OutageKind, Reply};
@@ -39,9 +39,12 @@ pub(super) fn check(history: &History, writes: &Writes, report: &mut Report) {
 
 /// Whether a buffered read may have shown parts of two versions of `cell`.
 pub(super) fn may_be_torn(read: &Event, file: Shared, cell: u64, writes: &Writes) -> bool {
-    let is_under_way =
-        |write: &Write| (write.cell..write.end()).contains(&cell) && write.owed_to(read).is_none();
-    writes.begun(file, read).iter().any(is_under_way)
+    let may_tear = |write: &Write| (write.cell..write.end()).contains(&cell) && may_land_during(write, read);
+    writes.begun(file, read).iter().any(may_tear)
+}
+
+fn may_land_during(write: &Write, read: &Event) -> bool {
+    write.owed_to(read).is_none() && (write.saved.is_some() || read.began <= write.event.began + DOUBT_TIME)
 }
 
 /// What lies past the end of the file must be as unwritten as a hole.
@@ -63,7 +66,9 @@ fn check_read(
     let begun = writes.begun(file, read);
     let find = |run: &Run| writes.index(file, run.mark).filter(|&index| index < begun.len());
     let mut latest_shown = BTreeMap::new();
-    for index in runs.iter().filter_map(find).filter(|_| !history.buffered_reads) {
+    let landing = begun.iter().filter(|write| history.buffered_reads && may_land_during(write, read));
+    let unordered = BTreeSet::from_iter(landing.map(|write| write.session));
+    for index in runs.iter().filter_map(find).filter(|&index| !unordered.contains(&begun[index].session)) {
         let latest = latest_shown.entry(begun[index].session).or_insert(index);
         *latest = index.max(*latest);
     }
