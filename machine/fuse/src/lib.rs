@@ -32,7 +32,6 @@ mod moves;
 mod needs;
 mod old_handles;
 mod own_table;
-mod page_limit;
 mod pages;
 mod patience;
 mod readers;
@@ -49,5 +48,6 @@ mod write_behind;
 
 pub use bridge::Bridge;
 pub use guard::{guard, reserve_guard, survey_pages};
+use larkfs_mount::page_limit;
 pub use mount::{Mount, MountError, check, check_needs};
 pub use needs::Lack;

@@ -18,12 +18,10 @@ use rustix::process::geteuid;
 use crate::connection::Connection;
 use crate::wire::abi::{self, InitIn, InitOut, feature};
 use crate::wire::{Device, Reply, Request, WRITE_BYTES_MAX};
-use crate::{MountError, table};
+use crate::{MountError, page_limit, table};
 
 const HELPER: &str = "fusermount3";
 const READ_AHEAD_KIB: u32 = 4096;
-/// Two for each part of a `writev`. The kernel lowers this to its own limit.
-const PAGES_PER_REQUEST: u16 = 2 * libc::UIO_MAXIOV as u16;
 
 /// Not `ATOMIC_O_TRUNC`: the kernel would then zero the size by itself, over any later one that it had been told.
 /// Not `ASYNC_DIO`: the parts of a long write would then arrive in any order, and without their caller waiting.
@@ -50,9 +48,11 @@ pub fn open_device() -> io::Result<OwnedFd> {
 
 /// `source` is shown in the mount table.
 pub fn attach(dir: &Path, source: &Path) -> Result<Connection, MountError> {
+    let raised_limit = page_limit::raise();
     let device =
         if geteuid().is_root() { mount(dir, source, "fuse.larkfs") } else { mount_by_helper(dir, source) };
     let device = Device(Arc::new(device.map_err(|error| MountError::Refused(dir.into(), error))?));
+    drop(raised_limit);
     let features = negotiate(&device).inspect_err(|_| drop(detach(dir)))?;
     let number = table::at(dir)?.next().map_or(0, |mount| mount.device);
     // The answer to `INIT` can only lower it.
@@ -147,7 +147,7 @@ fn negotiate(device: &Device) -> Result<u64, MountError> {
         max_background: u16::MAX,
         congestion_threshold: u16::MAX,
         max_write: WRITE_BYTES_MAX as u32,
-        max_pages: PAGES_PER_REQUEST,
+        max_pages: page_limit::PAGES_PER_REQUEST,
         time_gran: 1,
         ..InitOut::default()
     };

@@ -92,17 +92,13 @@ impl Mount {
         // A descriptor of the mount itself would make `umount` fail.
         let root = open_tree(CWD, dir, OpenTreeFlags::OPEN_TREE_CLONE | OpenTreeFlags::OPEN_TREE_CLOEXEC);
         let maps_direct_files = connection.shared.features.load(SeqCst) & feature::DIRECT_IO_ALLOW_MMAP != 0;
+        let linux = Linux::new(host, baton, connection.device.0.clone(), root.ok(), maps_direct_files)?;
+        connection.shared.errands.store(linux.errands().process(), SeqCst);
         Ok(Rc::new(Logic {
             host: host.clone(),
             connection: connection.clone(),
             link: Rc::new(Link::new(connection.clone())),
-            linux: Rc::new(Linux::new(
-                host,
-                baton,
-                connection.device.0.clone(),
-                root.ok(),
-                maps_direct_files,
-            )?),
+            linux: Rc::new(linux),
             vfs: OnceCell::new(),
             sleeps: Cell::new(0),
         }))

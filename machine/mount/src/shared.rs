@@ -32,7 +32,9 @@ pub(crate) struct Shared {
     pub device_number: AtomicU64,
     /// How many processes have been its node, and so the number of the present one.
     pub nodes: AtomicU32,
-    /// The last of those after which no other was expected.
+    /// The process of its errands, whose working directory is the mount.
+    pub errands: AtomicU32,
+    /// The last node after which no other was expected.
     pub last_stopped: AtomicU32,
     /// The present keeper's process id. Any other keeper ends.
     pub keeper: AtomicU32,

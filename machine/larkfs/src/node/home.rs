@@ -53,6 +53,10 @@ pub fn check(disk: &DataDirectory) -> Result<(), NotAtHome> {
     Err(NotAtHome { evidence, note: disk.path().join(NOTE) })
 }
 
+pub fn has_joined(disk: &DataDirectory) -> bool {
+    read_note(disk).is_some()
+}
+
 /// Call this once the node has joined: a directory that has files but no identity is refused.
 pub fn note(disk: &DataDirectory) -> io::Result<()> {
     let own = describe(disk.path());

@@ -13,7 +13,7 @@ use std::{io, ptr};
 
 use larkfs_vfs::Note;
 use rustix::event::{PollFd, PollFlags, poll};
-use rustix::fs::{AtFlags, StatxFlags, statx};
+use rustix::fs::{AtFlags, Mode, OFlags, StatxFlags, makedev, open, statx};
 use rustix::path::Arg;
 use zerocopy::{FromBytes, IntoBytes};
 
@@ -109,7 +109,7 @@ fn keep_moving(connection: &Connection, groups: &Groups, set_for: &AtomicU64) {
         let lapse = shared.lapses.load(SeqCst);
         let is_due = shared.recovered.load(SeqCst) != lapse;
         if is_set.replace(is_due) != Some(is_due) && move_bar(connection, groups, is_due).is_err() {
-            // As when the mount has been detached. Its node is then stopping.
+            // As when another file system has been mounted on top.
             is_set = None;
         }
         set_for.store(lapse, SeqCst);
@@ -132,9 +132,18 @@ fn move_bar(connection: &Connection, groups: &Groups, sets: bool) -> io::Result<
     if !sets {
         return mark(&groups.bar, libc::FAN_MARK_FLUSH, 0, ptr::null());
     }
-    let mount =
-        table::read()?.into_iter().find(|mount| mount.device == connection.shared.device_number.load(SeqCst));
-    let dir = mount.ok_or(io::ErrorKind::NotFound)?.dir.into_c_str()?;
+    let mount = table::read()?
+        .into_iter()
+        .rfind(|mount| mount.device == connection.shared.device_number.load(SeqCst));
+    // Open files outlive `umount -l`.
+    let detached = || format!("/proc/{}/cwd", connection.shared.errands.load(SeqCst)).into();
+    let root =
+        open(mount.map_or_else(detached, |mount| mount.dir), OFlags::PATH | OFlags::CLOEXEC, Mode::empty())?;
+    let found = statx(&root, "", AtFlags::EMPTY_PATH | AtFlags::STATX_DONT_SYNC, StatxFlags::empty())?;
+    if makedev(found.stx_dev_major, found.stx_dev_minor) != connection.shared.device_number.load(SeqCst) {
+        return Err(io::ErrorKind::NotFound.into());
+    }
+    let dir = format!("/proc/self/fd/{}", root.as_raw_fd()).into_c_str()?;
     let ignoring = libc::FAN_MARK_IGNORED_MASK | libc::FAN_MARK_IGNORED_SURV_MODIFY;
     [(&groups.standing, ignoring), (&groups.standing, 0), (&groups.bar, 0)].into_iter().try_for_each(
         |(group, how)| mark(group, libc::FAN_MARK_ADD | how, libc::FAN_ACCESS_PERM, dir.as_ptr()),

@@ -45,6 +45,7 @@ struct Pool {
 struct State {
     jobs: VecDeque<(ErrandId, Job)>,
     idle_threads: usize,
+    process: u32,
     running: BTreeMap<u32, ErrandId>,
 }
 
@@ -63,6 +64,7 @@ impl Errands {
         let work = move || {
             let first = first.clone();
             first.state().idle_threads += 1;
+            first.state().process = std::process::id();
             _ = tell.send(leave_node(kept, node).and_then(|()| spawn(move || first.work_in(kept[1]))));
         };
         spawn(move || match run_in_own_process(&work) {
@@ -91,6 +93,10 @@ impl Errands {
         self.state().jobs.push_back((errand, job));
         self.0.has_job.notify_one();
         result.map(|outcome| outcome.expect("every job is run")).boxed_local()
+    }
+
+    pub fn process(&self) -> u32 {
+        self.state().process
     }
 
     /// What one of the node's own threads is doing.

@@ -1,0 +1,90 @@
+# The keeper
+
+## The problem
+The new mount lets the kernel keep pages, names and attributes. That is what makes it fast: warm 8 KiB reads went from 560 MB/s
+with no timeouts to 3.1 GB/s with them (one run each, 100 MiB, a debug build). But a node that is frozen or dead cannot take them back, and 2 s later its
+lease is over and another machine may write. The old mount had a guard and a reserve guard for that, which traced programs and inflated sizes.
+It also broke every descriptor on the machine at each crash, because the connection died with the process.
+
+One process now does both jobs. It holds `/dev/fuse`, and empties the caches 0.5 s before the lease ends.
+
+## Why the wire is our own
+`fuser` 0.23 has interrupts, `flock` and notices. It was ruled out by reading its source, for three things that the rest of this entry needs:
+choosing the memory that a request is read into and that a reply's header is written from; serving a connection whose `INIT` another process has
+answered; and keeping a write's buffer, where it lends one. The price is `wire/`, about 450 lines.
+
+## What a dead node was doing
+| Option | Verdict |
+|---|---|
+| `FUSE_NOTIFY_RESEND` | Needs Linux 6.9, and does not tell the keeper which pages are locked. |
+| The keeper reads every request and passes it on | Two more wake-ups for each call. Not built. |
+| Close the node's descriptor, so that Linux fails its requests | A failed fill is `SIGBUS` in a render. |
+| **The node reads the first 320 bytes of each request straight into shared memory** | Chosen. One `readv`, so there is no instant at which a request has left the kernel and nobody else can see it. A write's bytes still go to the node's own buffer. |
+
+The successor repeats what is harmless to repeat. A change that may have been begun gets `EIO`: repeating a `mkdir` would give a false `EEXIST`. Requests that the keeper read were never begun, and are simply carried out.
+
+A node can stop between writing a reply and freeing the slot, so a slot does not show whether its request is still open. Linux does: an empty reply to
+the request's *interrupt* succeeds only while it is pending, and changes nothing.
+
+## Order
+Rules about write-backs need requests in the kernel's order. With four threads in `read`, as before, that took a protocol of its own. Now one thread reads at a time,
+and gives its place up only before a request of 128 KiB or more.
+
+The keeper answers write-backs itself, or a dirty page could not be dropped. My first plan had a separate thread adopt the spool. That loses data: a reader that is frozen just after reading a write-back is overtaken
+by the `RELEASE` that the keeper's answer led to. So the reader takes the spool, and sorts its own request into it.
+
+## The sweep
+A drop stops at a locked page. Failing the fills that hold them would give `SIGBUS`. Halving blindly, as one prototype did, needs a thread for each locked page, and a read ahead locks 1,024.
+So the sweep goes round the ranges that the slots name, and halves only for a lock that nobody names.
+
+Milliseconds from the deadline to the end, on four cores of a busy host, Linux 7.3, with four threads:
+
+| Open files | Runs |
+|---|---|
+| One of 2 GiB, mapped | 325, 351, 363 |
+| The same, only read | 277 |
+| 3,000 of 8 KiB, mapped | 37, 37, 32 |
+
+That is 170 ms for each GiB and 12 µs for each file. So three of the studio's packs would not fit the margin.
+
+## Slow files
+The design marks a file as slow with the node's *whole* sweep time. But that time grows with every later fill, and each earlier file would have to be marked again.
+Ranks avoid that: rank 0 holds 250 ms of work, each later rank as much as all before it, and the keeper sweeps them in turn. A file's time then never depends on what is opened after it.
+A pack of 2 GiB costs two calls to its manager, and its writers wait 2 s more after a death.
+
+The rate is a constant, half as slow again as measured, and the time is doubled. The design has each node measure it, but a node has nothing to measure before its first lapse.
+A machine that is three times slower than this one can overrun.
+
+## The bar
+I first left it out, as the contract asks. Three tests then failed: `sendfile` and `copy_file_range` at a file's old end returned 0 on a paused node, seconds after another machine's save.
+
+| Option | Verdict |
+|---|---|
+| Raise each size at the lapse | It must be lowered again, which showed zeroes in the prototypes. |
+| Mark with fanotify, never read the events, and close the group to let all go | `copy_file_range` cuts its length *before* the event, so it would still return 0. |
+| **Mark, and admit each call after a `statx` of its file** | Chosen. A `copy_file_range` of a file that has grown meanwhile gets `EPERM`, the only error that older kernels can give. |
+
+Marking asks the mount for the root's attributes, and reading an event opens its file. The keeper answers both itself.
+
+## The keeper's own death
+It keeps nothing but in shared memory, and the node has the same descriptors. So the node starts another when its socket closes, or when it is 0.5 s late. A frozen keeper that wakes sees that it has been replaced.
+At first each restarted node also started a fresh keeper. With the bar, that would fail every copy that the old one was holding, so a node now keeps the one it finds.
+
+If both are frozen or killed, `read` and `stat` still stop at the deadline, since no timeout is longer. Mappings go on showing old pages. That took three processes before and takes two now, but the keeper stands where
+the reserve stood: in its own session, under its own name, and under systemd in its own service.
+
+## Errands
+A drop that waits for a page cannot be killed. A node with such a thread stays a zombie until somebody answers that fill, systemd does not start the successor until the zombie has gone, and `exec` waits too.
+Moving the errands into the keeper would need a message for each kind, and would let a frozen keeper stall recalls. Instead their threads are a second process that shares the node's memory, made as `posix_spawn` makes its child.
+This was reasoned from the kernel's source, and no test forces it. `ps` shows it as a second `larkfs node`.
+
+## The mount point
+A stopped node's mount point read as an empty directory, and `rsync --delete` believed it.
+
+| Option | Verdict |
+|---|---|
+| Unmount, and cover the directory | The bare directory shows in between. Swapping mounts atomically needs Linux 6.5. |
+| Keep a cover beneath every mount | Each `umount` in every script would need a second. |
+| **Never unmount: the keeper refuses calls** | Chosen. Descriptors, working directories and containers' bind mounts then outlive a stop too. |
+
+Where no keeper is left, the new mount goes on top of the dead one, and at most one stays beneath.
