@@ -1,4 +1,7 @@
-"""What the keeper does for a node that is silent, and what becomes of the mount when the keeper itself fails."""
+"""What the keeper does for a node that is silent, and what becomes of the mount when the keeper itself fails.
+
+No node crashes more than twice, since the next scenario would then wait for its quarantine.
+"""
 
 import os
 import signal
@@ -53,12 +56,13 @@ def stores_that_the_keeper_has_taken_are_saved_once_the_node_is_back(a, b, *_):
 
 
 @scenario
-def a_copy_does_not_stop_at_the_old_end_of_a_file(a, b, *_):
+def a_copy_does_not_stop_at_the_old_end_of_a_file(*dirs):
+    a, b = dirs[0], dirs[2]
     for by in "pause", "kill":
         sh("printf old > grown; printf same > same", a)
         begin = "grown, same, out = os.open('grown', 0), os.open('same', 0), os.open('out', O_WRONLY | O_CREAT)"
         with Actor(b, begin) as sender, Actor(b, begin) as copier, Actor(b, begin) as bystander:
-            with down(1, by=by):
+            with down(2, by=by):
                 save(a / "grown", b"more", 3)
                 assert_waits(sender, "os.sendfile(os.memfd_create('copy'), grown, 3, 99)")
                 assert_waits(copier, "os.copy_file_range(grown, out, 99, 3)")
@@ -78,12 +82,13 @@ def a_running_program_cannot_be_overwritten_nor_a_half_written_one_run(a, b, *_)
 
 
 @scenario
-def programs_can_be_killed_while_their_node_is_away(a, b, *_):
+def programs_can_be_killed_while_their_node_is_away(*dirs):
+    a, b = dirs[0], dirs[2]
     (a / "f").write_text("old")
     for by in "pause", "kill":
         calls = "os.mkdir('never')", "Mapping(f, 3).load(0, 3)", "os.sendfile(os.memfd_create('copy'), f, 0, 3)"
         programs = [Actor(b, "f = os.open('f', O_RDONLY)") for _ in calls]
-        with down(1, by=by):
+        with down(2, by=by):
             time.sleep(LAPSE_SECONDS)
             for program, call in zip(programs, calls, strict=True):
                 with program:
@@ -92,13 +97,14 @@ def programs_can_be_killed_while_their_node_is_away(a, b, *_):
 
 
 @scenario
-def a_keeper_that_is_killed_or_frozen_is_replaced(a, b, *_):
+def a_keeper_that_is_killed_or_frozen_is_replaced(*dirs):
+    a, b = dirs[0], dirs[3]
     (a / "f").write_text("00")
     with Actor(b, "m = Mapping(os.open('f', O_RDONLY), 2)", "m.load(0, 2)") as job:
         for harm in signal.SIGKILL, signal.SIGSTOP:
             os.kill(former := keeper_of(b), harm)
             eventually(lambda former=former: keeper_of(b) != former)
-            with down(1, by="kill"):
+            with down(3, by="kill"):
                 save(a / "f", b"%02d" % harm)
                 assert_waits(job, "m.load(0, 2)")
             equal(job.answer(), b"%02d" % harm)
