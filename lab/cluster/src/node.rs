@@ -339,8 +339,12 @@ impl Node<'_> {
     }
 
     fn end(&self, scope: Scope, signal: Signal) -> Result<()> {
-        let processes = self.processes(scope)?;
+        let mut processes = self.processes(scope)?;
         processes.iter().for_each(|process| process.signal(signal));
+        if crate::is_new_mount() {
+            // A child may be behind a program's call, which waits for the next node.
+            processes = self.processes(Scope::NodeOnly)?;
+        }
         wait(&format!("node {} to exit", self.index), EXIT_LIMIT, || {
             Ok(Poll::when(!processes.iter().any(|process| process.is_alive()), "it is still there"))
         })
