@@ -1171,3 +1171,5 @@ Verdict: sound. Each needs the option or its code. The drills and the differenti
   `Call::Confirm` is now a save, since a lost lock's holder may read. A move that replaces nothing, and a `link`, have lost their excuse, which is stricter.
 - Old and restored disks (H18, L34, L40, L47), checked by somebody who did not write the cures: sound. Four Rust tests and two scripts lost their marks, and three of those tests assert more than before. No limit, seed or workload changed.
   `operations/early_snapshots.py` stays `race`, now under L18, since what it can still show is an old answer and no longer a loss.
+- Snapshots, checked by somebody who did not write them: sound. Two tests in `cleaning.rs` drop all snapshots before their `unlink`, since the default schedule rightly keeps the file, and assert the same.
+  The simulator counts scheduled history as free room, which is stricter. The benchmark `fill` counts it as space that is back, as `df` does.

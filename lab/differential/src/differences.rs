@@ -398,8 +398,11 @@ fn saves(state: &State, reader: Node, ino: Ino, range: Range<u64>) -> Vec<Prepar
     let overlaps = |written: &Range<u64>| written.start < range.end && range.start < written.end;
     let mut saves = Vec::new();
     for (&program, holdings) in state.programs.iter().filter(|(_, holdings)| holdings.node != reader) {
+        // An absent node's writes fail if another changes any part of their file.
+        let is_away = state.absences.get(&holdings.node).is_some_and(|it| it.lasts_at(Instant::now()));
+        let matters = |written| overlaps(written) || is_away && larkfs_cluster::is_new_mount();
         for (&fd, descriptor) in &holdings.descriptors {
-            if descriptor.inode.ino == ino && descriptor.unsaved.iter().any(overlaps) {
+            if descriptor.inode.ino == ino && descriptor.unsaved.iter().any(matters) {
                 saves.push(Preparation { reason: Difference::UnsavedWrites, program, call: Call::Sync(fd) });
             }
         }
