@@ -10,6 +10,9 @@ Each entry records a design decision: the problem, the options with their number
 - [transport.md](transport.md): Connections go one way and are sealed after a Noise handshake. Saves go first on a link because the sender asks the kernel how much is queued.
 - [bounded-work.md](bounded-work.md): One `close` could freeze several nodes. Large changes are now published at once and merged in steps, and the simulator charges for work.
 - [client-parts.md](client-parts.md): The client was split into nine parts with private state, and 200 seeds showed that its behaviour had not changed.
+- [upgrades.md](upgrades.md): Each node converts an older release's metadata by itself, and one renaming makes that count.
+- [inode-numbers.md](inode-numbers.md): `st_ino` is the inode's id with its bits in another order, below 2^53.
+- [configuration-files.md](configuration-files.md): Quotes and comments are understood, and a line that could be misread is refused.
 - [pinned-formats.md](pinned-formats.md): A test records the wire and disk formats from the source, so that neither can change unnoticed.
 
 ## Replication, leases and failover

@@ -19,3 +19,23 @@ Layouts that are written by hand are outside this: keys, log frames, the store's
 ## One version for a disk
 The identity file and the metadata had versions of their own, 1 and 2. They now share one, which the identity is checked against first, so an old data directory is
 refused with a clear message before anything in it is touched.
+
+## Pinning was not enough
+The record could be made again, and was: format 4 had fourteen layouts. The seven earlier recorded clusters were started under ea180212. None was refused, and none came up.
+Raising the number did no better, since the older disks were then refused. No stored byte had ever survived an upgrade.
+
+| Option | Verdict |
+|---|---|
+| A tagged encoding, such as Protocol Buffers. | Every record of ea180212 would need converting first, and inodes would grow by a tag for each of 20 fields. |
+| A version byte before every value. | The same, since today's values have none. Each type that contains a changed one would need an old twin too. |
+| **A mark that no old value begins with, and that a value carries only if it needs it.** | Chosen. `0x80 0x00` is a number that postcard never writes. A value is encoded at the lowest level that can express it, so ea180212's records are read where they lie, and an inode that uses nothing new costs nothing more. |
+
+Serde hands nothing down to a value's parts, so the level travels in a thread-local. A value with a new field is encoded twice.
+
+- **A record is never made again.** The test takes today's definitions back to each released level, by leaving out what `Since` and `reshaped!` mark, and compares those. A renaming needs `#[serde(rename)]`.
+- **Builds between releases** have the same level and may mean different things by it. The build script hashes the stored and the sent definitions. The first hash goes into the identity file and the second into the handshake, so nobody has to remember to raise anything.
+  A change of meaning that changes no definition is not seen.
+- **The handshake negotiates nothing.** It only checks that two ranges of levels overlap. The council raises the map's level once every expected member's program knows it, and then refuses older programs.
+  ea180212 speaks no level that this release does, so level 6 is allowed from the start, and a machine that is away is not waited for.
+
+[upgrades.md](upgrades.md) says how older disks are taken over.

@@ -42,3 +42,7 @@ Options for making saves win the writer's own link:
 
 We built 4 (`pacer.rs`, `shares.rs`). It needs no wire protocol, and a slow peer's bytes are not in the sum. It costs a
 wake-up each millisecond while the link is full (each two on a slow link), and nothing otherwise. `journal/saves.md` measures it against option 1.
+
+## The datagram buffer was silently capped
+The node asked for 4 MiB with `SO_RCVBUF`, and got it only because the test host's `net.core.rmem_max` is that large. Debian's kernels give 208 KiB, or a few hundred datagrams, and a seat hears from every node several times a second.
+A node that is root now uses `SO_RCVBUFFORCE`, which changes no setting of the machine. Any other says what it got. What the cap costs a large council was not measured.

@@ -17,3 +17,9 @@ Retiring a machine does not wait for `ok`, which returns once the machine has be
 ## Review
 A second tester drained one of five real nodes under load. The drain ended, and `fsck` and `accept-loss` found nothing. Status returned to `ok` when that machine was stopped, when the drain was cancelled, and when a machine was added.
 With four serving machines and six drained ones up, it stayed `degraded`, as the cost says. So the guide's wait for `ok` between reboots does not end in such a cluster.
+
+## The cure: a number, not a verdict
+`degraded` means that something is being mended or needs an operator, and scripts wait for it to pass. Four serving machines are in the same state whether or not drained ones are on, and four alone have always been `ok`.
+So the verdict now goes by the serving machines. What the first report lacked is said outright: status gives `failures_tolerated`, and still names the drained machines as the reason why it is one.
+
+The test is now `five_machines_can_spare_only_one_while_another_is_drained_and_it_can_be_retired`.

@@ -21,3 +21,11 @@ A link or disk so slow that no commit succeeds in 20 s is still taken for out of
 
 A `write` that is under way as the node ends its mount gives `ECONNABORTED`, but its bytes can be saved all the same. That befell 10 of 24 writers in six stops, with and without `O_DSYNC`.
 `operations/failed_write_at_a_stop.py` shows it. It was not traced, and no cure was tried.
+
+## Stopping all nodes
+Nodes that are signalled together leave as each finishes, so the slowest has no cluster to save to. `larkfs stop --all` has two steps: all end their mounts and save, and then all leave (`operator/stop.rs`).
+
+A flag in the map would have outlived the node that was asked. But it would be stored, and would have to be cleared before the next start, by a council that is stopping. So that node polls the others, and any that is not polled for 30 s carries on in its place.
+The seats leave last, so that the others can give their leases back.
+
+`no_node_leaves_until_all_have_saved` has 8 MiB unsaved behind a link of 8 Mbit/s. `a_stop_of_all_nodes_outlives_the_node_that_was_asked` kills that node.

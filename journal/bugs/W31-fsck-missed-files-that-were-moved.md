@@ -21,3 +21,9 @@ A path is the one that the file had when it was met.
 ## Review
 A second tester ran `fsck` about 120 times on five real nodes, mostly while files were saved, renamed and deleted: with all up, with one or two down or returning, and after an outage and a power cut. It reported no loss that was not there.
 After a real loss, `accept-loss` named 45 files. One was then given a second name, one overwritten, one truncated and one held open, and the rest deleted with those names. `fsck` then said "all safe". The move during a walk was not tried again.
+
+## The cure: ask the tables, not the names
+What was left came from asking only the records of losses. After its walk, `fsck` now goes through each shard's table of live segments, asks the stores about them, and traces those that are not safe back to their files (`operator/harmed.rs`).
+No rename changes either. The walk is then needed only for paths and for names that lead nowhere. The tables of inodes would have served too, but take a call for each file's extents, where this takes one for 256 segments.
+
+`fsck_counts_a_file_with_reduced_redundancy_that_keeps_being_moved` shows it. Each segment is now asked about twice, and up to six times if harmed files keep being moved.

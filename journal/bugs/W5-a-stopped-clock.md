@@ -45,3 +45,9 @@ QEMU's source was not read again. The argument covers a pause that stops every c
 
 A second reviewer found the argument sound for mappings, and too strong for `read`. A node could keep its cache, and still have each call wait for one message that was asked for after the call began. That would be right whatever its clock did.
 It would put a round trip into every `read` and `stat` of every machine, and no mapped page would be cured by it. So for calls the case is forced only while answers come from leases, and the other way was not tried.
+
+## The argument, checked again
+It holds, and no code was changed. The two runs differ only in what other machines do, so the one way out on their side is never to end the lease of a silent node. A dead machine would then block every save to the files that it had read.
+On the node's side, the round trip for each call that the second reviewer describes is no longer open once the kernel answers `read` and `stat` from its own caches.
+So the case stays exactly this wide: every clock of the machine stops for longer than a lease, another machine changes a file that it has cached, and it reads that before its next renewal is answered or its lease runs out by its own clock.
+Nothing is lost, since a manager refuses whatever is committed under an ended lease. A stopped process and a sleeping machine are not affected, because `CLOCK_BOOTTIME` goes on for both.

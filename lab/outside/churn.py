@@ -345,9 +345,7 @@ class Faults:
 
     def settle(self):
         began = now()
-        # While one of five is drained, status rightly says that two cannot be spared (B14).
-        is_only_short = lambda it: self.is_retiring and len(self.members) == 5 and it["health"] == "degraded" and [each.split(",")[0] for each in it["concerns"]] == ["only 4 serving machines are up"]
-        is_whole = lambda it: (it["health"] in ("ok", "settling") or is_only_short(it)) and it["nodes_up"] == len(self.members)
+        is_whole = lambda it: it["health"] in ("ok", "settling") and it["nodes_up"] == len(self.members)
         if not self.until(lambda: all(life[i] % 2 for i in self.members) and is_whole(self.status()) and (time.sleep(1) or is_whole(self.status()))):
             raise TimeoutError(f"the cluster did not heal: {list(life[:MOST])} {self.status()} {self.ask('nodes')}")
         say(f"healed in {now() - began:.0f} s; {len(self.members)} nodes, {(it := self.status())['used_bytes'] / it.get('capacity_bytes', 1):.0%} full")

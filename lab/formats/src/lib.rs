@@ -12,23 +12,13 @@
 
 mod definition;
 mod print;
+mod recordings;
 mod source;
 
 use std::path::{Path, PathBuf};
-use std::{env, fs};
 
+pub use recordings::recording;
 pub use source::Source;
-
-/// The contents of a file in `recorded/`. If asked to, this first makes a missing one. It never replaces one.
-pub fn recorded(name: &str, make: impl FnOnce() -> Vec<u8>) -> Vec<u8> {
-    let path = workspace().join("lab/formats/recorded").join(name);
-    // It is off so that a missing record fails the test, and has no gain to measure. Turn it on for one run,
-    // after changing a format on purpose. See journal/pinned-formats.md.
-    if !path.exists() && env::var_os("LARKFS_RECORD_FORMATS").is_some() {
-        fs::write(&path, make()).expect("the record is written");
-    }
-    fs::read(&path).unwrap_or_else(|error| panic!("{name}: {error}. Record it with LARKFS_RECORD_FORMATS=1."))
-}
 
 pub fn workspace() -> PathBuf {
     Path::new(env!("CARGO_MANIFEST_DIR")).join("../..")

@@ -287,7 +287,7 @@ pub(crate) fn is_any_dying_in_call_on(ino: Ino) -> bool {
         let call = read(thread, "syscall")?;
         let descriptor = u32::from_str_radix(call.split(' ').nth(1)?.strip_prefix("0x")?, 16).ok()?;
         let info = read(thread, &format!("fdinfo/{descriptor}"))?;
-        Some(info.lines().find_map(|line| line.strip_prefix("ino:"))?.trim().parse() == Ok(ino.0))
+        Some(info.lines().find_map(|line| line.strip_prefix("ino:"))?.trim().parse() == Ok(ino.number()))
     };
     killed_threads().any(|thread| is_in_call(thread) == Some(true))
 }

@@ -177,7 +177,9 @@ pub(crate) fn open_among(
             Avoiding::Epoll => info_by_link(&link, &entry.path()),
         };
         let Ok(info) = info else { continue };
-        let Some(ino) = field(&info, "ino:").and_then(|it| it.parse().ok()).map(Ino) else { continue };
+        let Some(ino) = field(&info, "ino:").and_then(|it| it.parse().ok()).map(Ino::from_number) else {
+            continue;
+        };
         if files.contains(&ino) {
             let mounts = mounts.get_or_insert_with(|| read(process, "mountinfo").unwrap_or_default());
             let mount = mounts.lines().find(|line| line.split(' ').next() == field(&info, "mnt_id:"));

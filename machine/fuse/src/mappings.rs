@@ -38,7 +38,7 @@ fn parse(line: &[u8]) -> Option<Mapping> {
         addresses: hex(start)?..hex(end)?,
         is_shared_for_writing: rights.contains('w') && rights.contains('s'),
         device: (hex(major)? as u32, hex(minor)? as u32),
-        ino: Ino(ino.parse().ok()?),
+        ino: Ino::from_number(ino.parse().ok()?),
         offset: hex(offset)?,
         is_ring: fields.find(|it| *it != Ok("")) == Some(Ok("anon_inode:[io_uring]")),
     })
@@ -47,5 +47,5 @@ fn parse(line: &[u8]) -> Option<Mapping> {
 /// The device and the inode that a path leads to. This does not ask that inode's file system.
 pub(crate) fn identify(path: &Path) -> Option<(DeviceNumber, Ino)> {
     let found = rustix::fs::statx(CWD, path, AtFlags::STATX_DONT_SYNC, StatxFlags::INO).ok()?;
-    Some(((found.stx_dev_major, found.stx_dev_minor), Ino(found.stx_ino)))
+    Some(((found.stx_dev_major, found.stx_dev_minor), Ino::from_number(found.stx_ino)))
 }

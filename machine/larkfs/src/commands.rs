@@ -8,6 +8,7 @@ mod members;
 mod restore;
 mod snapshots;
 mod status;
+mod stop;
 mod top;
 
 use std::io::{Write, stdout};
@@ -153,6 +154,17 @@ pub enum Command {
         #[command(flatten)]
         via: Via,
     },
+    /// Stop every node of the cluster, as before an upgrade or a planned power cut.
+    ///
+    /// Each node unmounts and saves, and none leaves until all have. The stop goes on if this command is interrupted.
+    /// Exits with 0 if all have saved, 1 if some could not be reached, 2 if some gave up writes, and 3 on an error.
+    Stop {
+        /// Required. To stop one node, use `systemctl stop larkfs` or send it SIGTERM.
+        #[arg(long, required = true)]
+        all: bool,
+        #[command(flatten)]
+        via: Via,
+    },
     /// Check, while the cluster runs, that every name has its inode and every pointer its stripe.
     ///
     /// Exits with 0 if all is safe, 1 if some files have reduced redundancy, 2 if some cannot be
@@ -232,6 +244,7 @@ impl Command {
             Command::Versions { json, path } => block_on(restore::list_versions(&path, json))?,
             Command::Changes { a, b, via } => block_on(snapshots::list_changes(&via, [&a, &b]))?,
             Command::Scratch { json, dir } => block_on(restore::mark_as_scratch(&dir, json))?,
+            Command::Stop { via, .. } => return stop::run(&via),
             Command::Nodes(via) => members::list(&via)?,
             Command::Top { count, via } => top::run(&via, count)?,
             Command::Where { json, path } => files::locate(path, json)?,

@@ -31,35 +31,102 @@ fn option<'a>(command: &'a Command, name: &str) -> Option<&'a Arg> {
 
 /// The file holds options of `node`. Another command takes only those that it shares with `node`.
 fn flags(path: &Path, invoked: &Command, given: &ArgMatches) -> Result<Vec<OsString>> {
-    let is_given =
-        |id: &str| given.value_source(id).is_some_and(|source| source != ValueSource::DefaultValue);
+    let bytes = std::fs::read(path)?;
+    let (text, ..) = encoding_rs::UTF_8.decode(&bytes);
     let mut flags = Vec::new();
-    for (number, line) in (1..).zip(std::fs::read_to_string(path)?.lines().map(str::trim)) {
-        if line.is_empty() || line.starts_with('#') {
-            continue;
-        }
-        let (name, value) =
-            line.split_once('=').with_context(|| format!("line {number} is not `name = value`"))?;
-        let (name, value) = (name.trim(), value.trim());
-        let Some(option) = option(invoked, name) else {
-            // Such a command is not stopped by a misspelt name, which the node will report.
-            ensure!(
-                invoked.get_name() != "node",
-                "line {number}: there is no option `{name}`; see `larkfs node --help`"
+    for (number, line) in (1..).zip(text.lines().flat_map(|line| line.split('\r')).map(str::trim)) {
+        if !line.is_empty() && !line.starts_with(['#', ';']) {
+            ensure!(!line.contains(char::REPLACEMENT_CHARACTER), "line {number} is not UTF-8");
+            flags.extend(
+                flag(line, invoked, given).with_context(|| format!("line {number}"))?.map(OsString::from),
             );
-            continue;
-        };
-        let is_overridden = match option.get_id().as_str() {
-            "new" | "join" => is_given("new") || is_given("join"),
-            id => is_given(id),
-        };
-        match (option.get_action().takes_values(), value) {
-            _ if is_overridden => {}
-            (true, _) => flags.push(format!("--{name}={value}").into()),
-            (false, "true") => flags.push(format!("--{name}").into()),
-            (false, "false") => {}
-            (false, _) => bail!("line {number}: `{name}` is either true or false"),
         }
     }
     Ok(flags)
+}
+
+fn flag(line: &str, invoked: &Command, given: &ArgMatches) -> Result<Option<String>> {
+    let is_given =
+        |id: &str| given.value_source(id).is_some_and(|source| source != ValueSource::DefaultValue);
+    let (spelt, rest) = line.split_once('=').context("it is not `name = value`")?;
+    let name = spelt.trim().to_lowercase().replace('_', "-");
+    let Some(option) = option(invoked, &name) else {
+        // Such a command is not stopped by a misspelt name, which the node will report.
+        ensure!(
+            invoked.get_name() != "node",
+            "there is no option `{}`; see `larkfs node --help`",
+            spelt.trim()
+        );
+        return Ok(None);
+    };
+    let is_overridden = match option.get_id().as_str() {
+        "new" | "join" => is_given("new") || is_given("join"),
+        id => is_given(id),
+    };
+    let value = value(rest)?;
+    Ok(match &*value.to_lowercase() {
+        _ if is_overridden || value.is_empty() => None,
+        _ if option.get_action().takes_values() => Some(format!("--{name}={value}")),
+        "true" | "yes" | "on" | "1" => Some(format!("--{name}")),
+        "false" | "no" | "off" | "0" => None,
+        _ => bail!("`{name}` is either true or false"),
+    })
+}
+
+/// What follows the `=`, without its quotes or its comment. Taken as part of a path, either would name an empty directory.
+fn value(text: &str) -> Result<&str> {
+    if let Some(quote) = text.trim().chars().next().filter(|first| ['"', '\''].contains(first)) {
+        let (value, rest) = text.trim()[1..].split_once(quote).context("its quote is not closed")?;
+        ensure!(
+            rest.is_empty() || rest.trim().starts_with('#'),
+            "`{}` follows the closing quote",
+            rest.trim()
+        );
+        return Ok(value);
+    }
+    let mut marks = text.match_indices('#').map(|(at, _)| (&text[..at], &text[at + 1..]));
+    let (value, comment) =
+        marks.find(|(before, _)| before.ends_with(char::is_whitespace)).unwrap_or((text, ""));
+    ensure!(
+        comment.is_empty() || comment.starts_with(char::is_whitespace),
+        "`#{comment}` may be a comment or a part of the value: put a space after the `#`, or the value in quotes"
+    );
+    Ok(value.trim())
+}
+
+#[cfg(test)]
+mod tests {
+    use clap::Args;
+
+    use super::*;
+    use crate::options::NodeOptions;
+
+    fn read(contents: &[u8]) -> Result<Vec<OsString>> {
+        let (file, node) = (tempfile::NamedTempFile::new()?, NodeOptions::augment_args(Command::new("node")));
+        std::fs::write(&file, contents)?;
+        flags(file.path(), &node, &node.clone().ignore_errors(true).get_matches_from(["node"]))
+    }
+
+    #[test]
+    fn a_file_means_the_same_however_it_was_typed_and_saved() {
+        let utf16 = "\u{feff}zone = étage#2\r\nnew = true\r\n".encode_utf16().flat_map(u16::to_le_bytes);
+        let typed = [
+            "# options\rzone = étage#2\rnew = true",
+            "\u{feff}zone=étage#2\r\nnew=true\r\n",
+            "; upstairs\nZone = \"étage#2\"  # west\nNEW = Yes\t# for now\nkey_file =\n",
+            "zone = étage#2 # west\nnew = 'true'\ncache = # the default\n",
+        ];
+        for contents in typed.map(Vec::from).into_iter().chain([utf16.collect()]) {
+            assert_eq!(read(&contents).unwrap(), ["--zone=étage#2", "--new"]);
+        }
+        assert_eq!(read(b"# \xe9tage\nname = 'ws # 2'").unwrap(), ["--name=ws # 2"]);
+    }
+
+    #[test]
+    fn a_line_that_could_be_misread_is_named() {
+        for line in [&b"data = /disk #2"[..], b"data = \"/disk", b"data = '/disk' 2", b"data = /\xe9tage"] {
+            let error = read(&[b"new = true\n", line].concat()).unwrap_err();
+            assert!(error.to_string().starts_with("line 2"), "{error:#}");
+        }
+    }
 }

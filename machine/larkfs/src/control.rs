@@ -43,7 +43,7 @@ pub enum Request {
     },
     Check(Place),
     RemoveDangling(Place),
-    Unreadable(Option<Bookmarks>),
+    Harmed(Option<Bookmarks>),
     AcceptLosses,
     Mendings,
     Refound {
@@ -55,6 +55,7 @@ pub enum Request {
     Wake,
     /// After the answer, the connection is a [history channel](crate::history_channel).
     History,
+    StopAll,
 }
 
 pub struct Listener(UnixListener);
@@ -130,7 +131,9 @@ pub fn ask_and_keep_open<T: DeserializeOwned>(place: &Path, request: &Request) -
         },
     )?;
     let is_quick = matches!(request, Request::Status | Request::Meters | Request::PrepareForSleep);
-    stream.set_read_timeout(Some(if is_quick { STATUS_LIMIT } else { ANSWER_LIMIT }))?;
+    let limit = if is_quick { STATUS_LIMIT } else { ANSWER_LIMIT };
+    // Each node limits its own saving.
+    stream.set_read_timeout((!matches!(request, Request::StopAll)).then_some(limit))?;
     // A node that refuses us may do so before reading.
     let _ = write_line(&stream, request);
     let answer: Result<T, String> = read_line(&stream).map_err(|error| match error.kind() {

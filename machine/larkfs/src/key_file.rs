@@ -35,5 +35,19 @@ pub fn read(path: &Path) -> Result<Keys> {
     if metadata.mode() & 0o077 != 0 {
         bail!("the key file {shown} is open to other users: run `chmod 600 {shown}`");
     }
-    String::from_utf8_lossy(&text).parse().with_context(advice)
+    encoding_rs::UTF_8.decode(&text).0.parse().with_context(advice)
+}
+
+#[cfg(test)]
+mod tests {
+    #[test]
+    fn a_key_that_was_saved_on_windows_is_read() {
+        let text = format!("\u{feff}{}\r\n", larkfs_net::Keys::generate().trim());
+        for contents in [text.encode_utf16().flat_map(u16::to_le_bytes).collect(), text.clone().into_bytes()]
+        {
+            let file = tempfile::NamedTempFile::new().unwrap();
+            std::fs::write(&file, contents).unwrap();
+            super::read(file.path()).unwrap();
+        }
+    }
 }

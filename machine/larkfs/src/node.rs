@@ -142,7 +142,7 @@ pub fn run(options: NodeOptions) -> Result<()> {
                 ));
             }
             News::DiskGone(error) => break Err(error),
-            News::Terminate | News::Stopped { .. } => break Ok(()),
+            News::Terminate | News::AllAreStopping | News::Stopped { .. } => break Ok(()),
         }
     };
     mount.iter().for_each(Mount::unmount);
@@ -217,6 +217,10 @@ fn start(baton: &Baton<Rc<Parts>>, config: Config, post: Post) {
                 parts.node.get_or_init(|| node);
             });
             post.send(News::Started(started.map_err(anyhow::Error::msg)));
+            if let Some(node) = parts.node.get() {
+                node.operator().until_told_to_stop().await;
+                post.send(News::AllAreStopping);
+            }
         });
     });
 }
@@ -238,13 +242,14 @@ fn stop(baton: &Baton<Rc<Parts>>, inbox: &mut Inbox, post: Post) -> Result<()> {
         host.spawn(async move {
             let is_clean = match node {
                 Some(node) => {
-                    let mut saved = pin!(async {
+                    let save = async {
                         let is_saved = node.save_all().await;
                         let Some(mount) = mount else { return is_saved };
                         // The pages must go before the lease does, and that brings in the last stores.
                         mount.suspend().await;
                         is_saved && node.save_all().await
-                    });
+                    };
+                    let mut saved = pin!(async { node.operator().finish_saving(save.await).await });
                     let is_saved = loop {
                         readiness::ask_for_more_time();
                         if let Ok(is_saved) = clock.timeout(REMINDER_INTERVAL, &mut saved).await {
@@ -261,6 +266,8 @@ fn stop(baton: &Baton<Rc<Parts>>, inbox: &mut Inbox, post: Post) -> Result<()> {
     loop {
         match inbox.next(LEAVING_LIMIT) {
             News::Stopped { is_clean: true } => return Ok(()),
+            // Only a second signal gives up, whatever began the stop.
+            News::Terminate if inbox.terminations() == 1 => {}
             News::Stopped { is_clean: false } | News::Terminate => {
                 bail!("the stop was not clean: writes that no fsync or close had confirmed may be lost")
             }

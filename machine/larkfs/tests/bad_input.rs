@@ -218,14 +218,13 @@ fn a_data_directory_of_another_cluster() {
 }
 
 #[test]
-fn a_data_directory_of_the_former_format() {
-    let recorded = include_bytes!("../../../lab/formats/recorded/cluster-3.deflate");
+fn a_data_directory_of_an_unreleased_build() {
     let disks: Vec<BTreeMap<String, larkfs_base::Bytes>> =
-        larkfs_base::codec::decode(&miniz_oxide::inflate::decompress_to_vec(recorded).unwrap()).unwrap();
+        larkfs_base::codec::decode(&larkfs_formats::recording("unreleased-eb110ed5")).unwrap();
     let attempt = Attempt::new();
     fs::create_dir(&attempt.data).unwrap();
     disks[0].iter().for_each(|(name, contents)| fs::write(attempt.data.join(name), contents).unwrap());
-    attempt.fails_harmlessly_saying("has format 3, which needs the version of larkfs that wrote it");
+    attempt.fails_harmlessly_saying("needs the build of larkfs that wrote it");
     assert_eq!(fs::read_dir(&attempt.data).unwrap().count(), disks[0].len());
 }
 

@@ -50,8 +50,22 @@ pub(crate) fn listen(address: SocketAddr) -> io::Result<(TcpListener, UdpSocket)
     let listener = TcpListener::bind(address)?;
     rustix::net::listen(&listener, ACCEPT_BACKLOG)?;
     let datagrams = UdpSocket::bind(address)?;
-    sockopt::set_socket_recv_buffer_size(&datagrams, DATAGRAM_BUFFER_BYTES)?;
+    let bytes = set_receive_buffer(&datagrams, DATAGRAM_BUFFER_BYTES)?;
+    if bytes < DATAGRAM_BUFFER_BYTES {
+        tracing::warn!(
+            "the kernel buffers only {bytes} bytes of datagrams, too few for a large cluster: run the node as root, or \
+             raise net.core.rmem_max to {DATAGRAM_BUFFER_BYTES}"
+        );
+    }
     Ok((listener, datagrams))
+}
+
+/// Returns the size that was granted. The plain option is silently capped by `net.core.rmem_max`, which only root can pass.
+fn set_receive_buffer(socket: &UdpSocket, bytes: usize) -> io::Result<usize> {
+    sockopt::set_socket_recv_buffer_size_force(socket, bytes)
+        .or_else(|_| sockopt::set_socket_recv_buffer_size(socket, bytes))?;
+    // Linux doubles it, for its own records.
+    Ok(sockopt::socket_recv_buffer_size(socket)? / 2)
 }
 
 /// Options that a kernel lacks or forbids cost only time, and are left out.
@@ -134,6 +148,15 @@ fn memory_counts(socket: &impl AsRawFd) -> [u32; libc::SK_MEMINFO_DROPS as usize
 #[cfg(test)]
 mod tests {
     use super::*;
+
+    #[test]
+    fn root_gets_a_larger_buffer_than_the_kernels_cap_and_others_learn_of_that_cap() {
+        let cap: usize =
+            std::fs::read_to_string("/proc/sys/net/core/rmem_max").unwrap().trim().parse().unwrap();
+        let [socket, probe] = [(); 2].map(|()| UdpSocket::bind("127.0.0.1:0".parse().unwrap()).unwrap());
+        let is_root = sockopt::set_socket_recv_buffer_size_force(&probe, cap).is_ok();
+        assert_eq!(set_receive_buffer(&socket, 2 * cap).unwrap(), if is_root { 2 * cap } else { cap });
+    }
 
     #[test]
     fn the_table_of_descriptors_need_not_grow_once_it_is_reserved() {

@@ -234,20 +234,19 @@ impl Health {
             let nodes = names(map, &progress.nodes_squeezed);
             health.concerns.push(format!("something else has filled the disk of: {nodes}"));
         }
-        // Machines that are up count towards the cluster's size, though they may keep nothing. Without them, the rest may
-        // be too few to keep metadata as often as a cluster of this size should.
+        // A cluster is as large as its serving machines, and those that are only held back. One that an operator has made
+        // small by draining is healthy, like any small one, but may be taken for larger.
         let is_drained = |node: &NodeId| map.members[node].standing == Standing::Draining && map.is_up(*node);
         let drained: Vec<NodeId> = map.members.keys().copied().filter(is_drained).collect();
         let working = working_count(map);
-        let lacks_voters =
-            voter_count(working) < voter_count(working + progress.held_back.len() + drained.len());
-        if lacks_voters && !drained.is_empty() {
+        let lacks_voters = voter_count(working) < voter_count(working + progress.held_back.len());
+        if voter_count(working) < voter_count(working + drained.len()) {
             let concern = format!(
                 "only {working} serving machines are up, too few to do without two of them, and these are drained: {}. \
                  Stop and forget those once `larkfs drain` has ended, cancel a drain, or add a machine",
                 names(map, &drained)
             );
-            health.raise(Verdict::Degraded, concern);
+            health.concerns.push(concern);
         }
         if !progress.held_back.is_empty() {
             let nodes = names(map, &progress.held_back);

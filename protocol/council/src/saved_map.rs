@@ -7,7 +7,9 @@ use std::io;
 use std::rc::Rc;
 use std::time::Duration;
 
+use larkfs_base::codec::{self, Malformed};
 use larkfs_host::Host;
+use larkfs_host::disk::Disk;
 use larkfs_map::ClusterMap;
 
 use crate::membership::Local;
@@ -21,6 +23,11 @@ const PAUSE_MIN: Duration = Duration::from_millis(500);
 /// Without a sound file, this is the map of version zero.
 pub async fn load(host: &Host) -> ClusterMap {
     sealed_file::read(host, FILE).await.unwrap_or_default()
+}
+
+/// Fails if the file is sound, and has a layout that this release does not read. This blocks.
+pub fn recognise_saved_map(disk: &dyn Disk) -> Result<(), Malformed> {
+    sealed_file::read_bytes(disk, FILE).map_or(Ok(()), |bytes| codec::decode::<ClusterMap>(&bytes).map(drop))
 }
 
 pub async fn save(host: &Host, map: &ClusterMap) -> io::Result<()> {

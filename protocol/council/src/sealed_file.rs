@@ -5,7 +5,7 @@
 use std::io;
 
 use larkfs_base::codec;
-use larkfs_host::disk::read_with_retries;
+use larkfs_host::disk::{Disk, read_with_retries};
 use larkfs_host::{Host, Lane};
 use serde::Serialize;
 use serde::de::DeserializeOwned;
@@ -15,15 +15,17 @@ const FILE_BYTES_MAX: u64 = 64 << 20;
 /// `None` if the file is missing, damaged or unreadable.
 pub async fn read<T: DeserializeOwned + Send + 'static>(host: &Host, name: &'static str) -> Option<T> {
     let disk = host.machine().disk();
-    host.blocking(Lane::Upkeep, move || {
-        disk.list().ok()?.iter().find(|&other| other == name)?;
-        let file = disk.open(name).ok()?;
-        let mut bytes = vec![0; file.size().ok()?.min(FILE_BYTES_MAX) as usize];
-        read_with_retries(&*file, 0, &mut bytes).ok()?;
-        let (checksum, value) = bytes.split_first_chunk()?;
-        (crc_fast::crc32_iscsi(value) == u32::from_le_bytes(*checksum)).then(|| codec::decode(value).ok())?
-    })
-    .await
+    host.blocking(Lane::Upkeep, move || codec::decode(&read_bytes(&*disk, name)?).ok()).await
+}
+
+/// The value as it is encoded. This blocks.
+pub fn read_bytes(disk: &dyn Disk, name: &str) -> Option<Vec<u8>> {
+    disk.list().ok()?.iter().find(|&other| other == name)?;
+    let file = disk.open(name).ok()?;
+    let mut bytes = vec![0; file.size().ok()?.min(FILE_BYTES_MAX) as usize];
+    read_with_retries(&*file, 0, &mut bytes).ok()?;
+    let (checksum, value) = bytes.split_first_chunk()?;
+    (crc_fast::crc32_iscsi(value) == u32::from_le_bytes(*checksum)).then(|| value.into())
 }
 
 /// Durable when it returns.

@@ -13,8 +13,7 @@ use larkfs_cleaner::Cleaner;
 use larkfs_client::{Client, Kernel};
 use larkfs_council::Membership;
 pub use larkfs_council::{
-    Entry, JoinError, Lodging, RefoundError, Refounding, Settings, Verdict, check_format, refound,
-    remembered_peers,
+    Entry, JoinError, Lodging, RefoundError, Refounding, Settings, Verdict, refound, remembered_peers,
 };
 use larkfs_history::History;
 use larkfs_host::rpc::Rpc;

@@ -18,6 +18,8 @@ pub struct Status {
     pub nodes: usize,
     /// Nodes that are down, and that nothing depends on because all that they held has been rebuilt elsewhere.
     pub nodes_replaced: usize,
+    /// How many nodes may fail at once with every file still usable. Only a cluster that is `ok` knows.
+    pub failures_tolerated: Option<usize>,
     pub cluster: String,
     pub node: NodeId,
     pub map_version: u64,
@@ -99,6 +101,7 @@ impl Status {
             nodes_up: map.members.keys().filter(|&&node| map.is_up(node)).count(),
             nodes: map.members.len() - nodes_replaced,
             nodes_replaced,
+            failures_tolerated: (health.verdict == Verdict::Ok).then(|| map.failures_tolerated()),
             cluster: map.cluster.to_string(),
             node: view.me(),
             map_version: map.version,

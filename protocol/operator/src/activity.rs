@@ -3,7 +3,7 @@
 use std::collections::BTreeMap;
 use std::path::PathBuf;
 
-use larkfs_base::{Ino, NodeId};
+use larkfs_base::NodeId;
 use larkfs_host::Histogram;
 use serde::Serialize;
 
@@ -144,7 +144,7 @@ fn percentile(buckets: &BTreeMap<usize, u64>, share: f64) -> Option<f64> {
 }
 
 fn busiest_files(survey: &Survey) -> Vec<BusyFile> {
-    let mut files: BTreeMap<Ino, (Option<PathBuf>, u64)> = BTreeMap::new();
+    let mut files: BTreeMap<u64, (Option<PathBuf>, u64)> = BTreeMap::new();
     for file in survey.nodes.iter().flat_map(|node| &node.vitals).flat_map(|vitals| &vitals.busy_files) {
         let (path, rate) = files.entry(file.ino).or_default();
         *path = path.take().or_else(|| file.path.clone());

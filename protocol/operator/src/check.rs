@@ -18,7 +18,7 @@ use crate::inspect::ENTRIES_PER_STEP_MAX;
 use crate::{CALL_TIME_MAX, Operator, OperatorError};
 
 /// Long enough for a save's last fragment to have landed.
-const SECOND_LOOK_AFTER: Duration = Duration::from_millis(300);
+pub(crate) const SECOND_LOOK_AFTER: Duration = Duration::from_millis(300);
 const VERIFY_TIME_MAX: Duration = Duration::from_secs(15);
 
 /// From best to worst.

@@ -8,20 +8,22 @@
 //! | `survey`, `activity` | `nodes`, `top` and the dashboard |
 //! | `inspect` | reading a shard without tokens |
 //! | `check` | `fsck` |
-//! | `unreadable` | the files that `fsck` and `accept-loss` must not miss |
+//! | `harmed` | the files that `fsck` and `accept-loss` must not miss |
 //! | `accept` | `accept-loss` |
 //! | `names` | making names and inodes agree after a restore |
 //! | `locate`, `warm` | `where` and `warm` |
+//! | `stop` | `stop --all` |
 
 mod accept;
 mod activity;
 mod any_client;
 mod check;
+mod harmed;
 mod inspect;
 mod locate;
 mod names;
+mod stop;
 mod survey;
-mod unreadable;
 mod warm;
 
 use std::cell::RefCell;
@@ -42,10 +44,11 @@ pub use accept::Acceptance;
 pub use activity::{Activity, BusyNode};
 pub use any_client::AnyClient;
 pub use check::{Checked, Condition, Finding, Place};
+pub use harmed::{Bookmarks, Harmed};
 pub use locate::{Cached, Location, Stripe};
 pub use names::{Mendings, Mismatch};
+pub use stop::Stopped;
 pub use survey::{BusyFile, NodeState, NodeSummary, Survey, Vitals};
-pub use unreadable::{Bookmarks, Unreadable};
 pub use warm::Warmed;
 
 const CALLS_AT_ONCE_MAX: usize = 128;
@@ -72,6 +75,7 @@ pub struct Operator {
     managers: Managers,
     store: Store,
     mendings: Rc<RefCell<Mendings>>,
+    stopping: Rc<stop::Stopping>,
 }
 
 impl Operator {
@@ -91,9 +95,11 @@ impl Operator {
             managers: managers.clone(),
             store: store.clone(),
             mendings: Rc::default(),
+            stopping: Rc::default(),
         };
         operator.serve_inspections();
-        operator.serve_losses();
+        operator.serve_segment_tables();
+        operator.serve_stops();
         operator.serve_acceptance();
         operator.start_mending_names();
         operator.serve_vitals();

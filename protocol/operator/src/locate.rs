@@ -9,7 +9,8 @@ use crate::{CALL_TIME_MAX, Condition, Operator, OperatorError};
 
 #[derive(Debug, Clone, Serialize, Deserialize)]
 pub struct Location {
-    pub ino: Ino,
+    /// As `stat` gives it.
+    pub ino: u64,
     pub size: u64,
     pub shard: u16,
     pub manager: String,
@@ -74,7 +75,7 @@ impl Operator {
         let map = self.view.map();
         let replicas = map.shard(ino.shard()).into_iter().flat_map(|shard| &shard.replicas);
         Ok(Location {
-            ino,
+            ino: ino.number(),
             size: inspected.view.attr.size,
             shard: ino.shard().0,
             manager: self.name_of(inspected.manager),

@@ -111,7 +111,8 @@ pub struct Vitals {
 
 #[derive(Debug, Clone, Serialize, Deserialize)]
 pub struct BusyFile {
-    pub ino: Ino,
+    /// As `stat` gives it.
+    pub ino: u64,
     /// The end of its path, if the node remembers that.
     pub path: Option<PathBuf>,
     pub bytes_per_second: u64,
@@ -177,8 +178,8 @@ impl Operator {
         let (readings, report) = (self.view.host().meters().read(), self.view.report());
         let meter = |name| readings.counters.get(name).or(readings.gauges.get(name)).copied().unwrap_or(0);
         let busiest = self.client.busiest_files(if with_files { BUSY_FILES_PER_NODE_MAX } else { 0 });
-        let describe = |(ino, bytes_per_second)| BusyFile {
-            ino,
+        let describe = |(ino, bytes_per_second): (Ino, u64)| BusyFile {
+            ino: ino.number(),
             path: self.client.remembered_path(ino),
             bytes_per_second,
         };

@@ -18,8 +18,11 @@ const OVERTAKEN_SECONDS_MAX: u64 = 600;
 
 /// Names and values together, for one inode. They travel with every view of it.
 const XATTR_BYTES_MAX: usize = 128 * KIB;
-const INODE_NUMBERS_SKIPPED: u64 = 1 << 28;
-const SKIPPED_SERIAL_MAX: u64 = 1 << 47;
+/// A shard skips whenever its manager has restarted, and so 6,500 times before [`Ino::number`] passes 2^53. See
+/// journal/inode-numbers.md.
+const INODE_NUMBERS_SKIPPED: std::ops::Range<u64> = 1 << 23..(1 << 23) + (1 << 26);
+/// The mount keeps its aliases in the bits above this.
+const SKIPPED_SERIAL_MAX: u64 = 1 << 40;
 const MODE_BITS: u16 = 0o7777;
 pub(crate) const SETGID: u16 = 0o2000;
 const GROUP_MAY_RUN: u16 = 0o0010;
@@ -198,11 +201,12 @@ impl State<'_> {
 
 impl Draft<'_> {
     /// Leaves out more numbers than a replica that was behind can have missed. What it has missed may include a skip
-    /// from the same number, so `extra` must be drawn at random. Half of a shard's numbers are never spent on skips.
+    /// from the same number, so `extra` must be drawn at random.
     pub fn skip_inode_numbers(&mut self, extra: u32) {
         let next = self.state().next_ino();
         if next < Ino::new(next.shard(), SKIPPED_SERIAL_MAX) {
-            self.put(keys::next_ino(), &Ino(next.0 + INODE_NUMBERS_SKIPPED + u64::from(extra)));
+            let std::ops::Range { start, end } = INODE_NUMBERS_SKIPPED;
+            self.put(keys::next_ino(), &Ino(next.0 + start + u64::from(extra) % (end - start)));
         }
     }
 

@@ -64,7 +64,7 @@ def as_user(uid, work):
 def one_round(a, b, top):
     # A listing brings the attributes of those subdirectories that are in its own shard. Only such are kept.
     os.mkdir(f"{a}/{top}")
-    names, shard = [], lambda path: os.stat(path).st_ino >> 48
+    names, shard = [], lambda path: os.stat(path).st_ino >> 38
     for name in (f"d{number}" for number in range(TRIES) if len(names) < 3):
         os.mkdir(path := f"{a}/{top}/{name}")
         names.append(name) if shard(path) == shard(f"{a}/{top}") else os.rmdir(path)

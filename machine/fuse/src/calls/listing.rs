@@ -31,7 +31,7 @@ impl Server {
             }
             let kind = kind_bits(listed.entry.kind) >> libc::S_IFMT.trailing_zeros();
             reply.push(&Dirent {
-                ino: listed.entry.ino.0,
+                ino: listed.entry.ino.number(),
                 off: listed.next,
                 namelen: listed.name.len() as u32,
                 kind,

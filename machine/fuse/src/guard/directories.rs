@@ -50,7 +50,7 @@ pub(super) fn foreign_files_of(process: u32, mount: Option<DeviceNumber>) -> imp
     entries(format!("/proc/{thread}/fd").into()).filter_map(move |link| {
         let it = statx(CWD, link, AtFlags::STATX_DONT_SYNC, StatxFlags::INO | StatxFlags::UID).ok()?;
         let is_on_mount = Some((it.stx_dev_major, it.stx_dev_minor)) == mount;
-        (is_on_mount && user_of(thread) != Some(it.stx_uid)).then_some(Ino(it.stx_ino))
+        (is_on_mount && user_of(thread) != Some(it.stx_uid)).then_some(Ino::from_number(it.stx_ino))
     })
 }
 

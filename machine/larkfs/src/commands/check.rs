@@ -7,7 +7,7 @@ use std::path::{Path, PathBuf};
 
 use anyhow::{Context, Result};
 use larkfs_base::Ino;
-use larkfs_operator::{Checked, Condition, Place, Unreadable};
+use larkfs_operator::{Checked, Condition, Harmed, Place};
 use serde::Serialize;
 
 use super::{Exit, Via, printable, progress_bar, word};
@@ -17,10 +17,10 @@ use crate::units::{counted, size};
 const PAGES_AT_ONCE_MAX: usize = 8;
 /// Reduced redundancy is only counted beyond this. Worse is always named.
 const REDUCED_NAMED_MAX: u64 = 100;
-/// The tree is walked again for unreadable files that were moved out of a walk's way, but not for ever.
+/// The tree is walked again for files that were moved out of a walk's way, but not for ever.
 const WALKS_MAX: usize = 3;
-/// A node refuses a long request, and a large cluster has thousands of shards.
-const BOOKMARKS_AT_ONCE_MAX: usize = 256;
+/// Each is a page of segments that the stores are asked about.
+const BOOKMARKS_AT_ONCE_MAX: usize = 32;
 
 #[derive(Default, Serialize)]
 pub struct Report {
@@ -36,6 +36,9 @@ pub struct Report {
     /// Set if a directory could not be listed. It stands for all that is below it.
     #[serde(skip)]
     is_partial: bool,
+    /// The files with reduced redundancy, named or not.
+    #[serde(skip)]
+    reduced_met: BTreeSet<Ino>,
 }
 
 #[derive(Serialize)]
@@ -63,41 +66,48 @@ pub fn run(via: &Via) -> Result<Exit> {
     })
 }
 
-/// Names or counts every file that the shards know to be unreadable, whatever is moved meanwhile.
+/// Names or counts every file that is not safe, whatever is moved meanwhile.
 pub fn check_all(via: &Via) -> Result<Report> {
-    walk_until_all_are_met(|| walk(via, Request::Check), || on_record(|request| via.ask(request)))
+    walk_until_all_are_met(|| walk(via, Request::Check), || find_harmed(|request| via.ask(request)))
 }
 
 fn walk_until_all_are_met(
     mut walk: impl FnMut() -> Result<Report>,
-    on_record: impl Fn() -> Result<Unreadable>,
+    find_harmed: impl Fn() -> Result<Harmed>,
 ) -> Result<Report> {
     let is_unreadable = |finding: &Finding| finding.condition > Condition::ReducedRedundancy;
     let mut report = walk()?;
     for walks in 1.. {
-        let Unreadable { files, shards_silent, .. } = on_record()?;
+        let harmed = find_harmed()?;
         let met = BTreeSet::from_iter(report.findings.iter().filter(|it| is_unreadable(it)).map(|it| it.ino));
-        let missed = &files - &met;
-        (report.unnamed, report.shards_silent) = (missed.len() as u64, shards_silent);
-        if missed.is_empty() || report.is_partial || walks == WALKS_MAX {
+        let unreadable = &harmed.unreadable - &met;
+        let mut reduced = harmed.reduced;
+        reduced
+            .retain(|ino| ![&harmed.unreadable, &met, &report.reduced_met].iter().any(|it| it.contains(ino)));
+        let may_name_reduced = !reduced.is_empty() && report.reduced_redundancy < REDUCED_NAMED_MAX;
+        if unreadable.is_empty() && !may_name_reduced || report.is_partial || walks == WALKS_MAX {
+            (report.unnamed, report.shards_silent) = (unreadable.len() as u64, harmed.shards_silent);
+            report.reduced_redundancy += reduced.len() as u64;
             break;
         }
-        let found = walk()?.findings.into_iter().filter(|it| is_unreadable(it) && missed.contains(&it.ino));
-        found.for_each(|finding| report.add(finding));
+        let was_missed =
+            |it: &Finding| if is_unreadable(it) { &unreadable } else { &reduced }.contains(&it.ino);
+        walk()?.findings.into_iter().filter(was_missed).for_each(|finding| report.add(finding));
     }
     report.findings.sort_by(|a, b| (a.condition, &a.path).cmp(&(b.condition, &b.path)));
     Ok(report)
 }
 
-fn on_record(ask: impl Fn(Request) -> Result<Unreadable>) -> Result<Unreadable> {
-    let mut all = ask(Request::Unreadable(None))?;
+fn find_harmed(ask: impl Fn(Request) -> Result<Harmed>) -> Result<Harmed> {
+    let mut all = ask(Request::Harmed(None))?;
+    let shards = all.next.len() as u64;
+    let bar = progress_bar(shards, "the segments of {pos} of {len} shards");
     while !all.next.is_empty() {
         let bookmarks = all.next.split_off(all.next.len().saturating_sub(BOOKMARKS_AT_ONCE_MAX));
-        let step = ask(Request::Unreadable(Some(bookmarks)))?;
-        all.files.extend(step.files);
-        all.shards_silent += step.shards_silent;
-        all.next.extend(step.next);
+        all.add(ask(Request::Harmed(Some(bookmarks)))?);
+        bar.set_position(shards - all.next.len() as u64);
     }
+    bar.finish_and_clear();
     Ok(all)
 }
 
@@ -158,6 +168,7 @@ impl Report {
     fn add(&mut self, finding: Finding) {
         let is_readable = finding.condition == Condition::ReducedRedundancy;
         *(if is_readable { &mut self.reduced_redundancy } else { &mut self.unreadable }) += 1;
+        self.reduced_met.extend(is_readable.then_some(finding.ino));
         if !is_readable || self.reduced_redundancy <= REDUCED_NAMED_MAX {
             self.findings.push(finding);
         }
@@ -211,8 +222,8 @@ mod tests {
             }
             Ok(report)
         };
-        let on_record = || Ok(Unreadable { files: [Ino(1), Ino(2)].into(), ..Unreadable::default() });
-        describe(&walk_until_all_are_met(walk, on_record).unwrap())
+        let harmed = || Ok(Harmed { unreadable: [Ino(1), Ino(2)].into(), ..Harmed::default() });
+        describe(&walk_until_all_are_met(walk, harmed).unwrap())
     }
 
     #[test]
@@ -236,16 +247,16 @@ mod tests {
         let ask = |request: Request| {
             let bytes = serde_json::to_vec(&request)?.len() as u64;
             anyhow::ensure!(bytes < REQUEST_BYTES_MAX, "a request of {bytes} bytes is refused");
-            let Request::Unreadable(from) = request else { unreachable!() };
-            let first_pages = || (0..SHARDS).map(|shard| bookmark(ShardId(shard), 0)).collect();
-            let mut step = Unreadable::default();
-            for (shard, from) in from.unwrap_or_else(first_pages) {
+            let Request::Harmed(from) = request else { unreachable!() };
+            let first_pages = (0..SHARDS).filter(|_| from.is_none()).map(|shard| bookmark(ShardId(shard), 0));
+            let mut step = Harmed { next: first_pages.collect(), ..Harmed::default() };
+            for (shard, from) in from.unwrap_or_default() {
                 let page = u64::MAX - from.counter;
-                step.files.insert(Ino(u64::from(shard.0) * PAGES + page));
+                step.unreadable.insert(Ino(u64::from(shard.0) * PAGES + page));
                 step.next.extend((page + 1 < PAGES).then(|| bookmark(shard, page + 1)));
             }
             Ok(step)
         };
-        assert_eq!(on_record(ask).unwrap().files.len() as u64, u64::from(SHARDS) * PAGES);
+        assert_eq!(find_harmed(ask).unwrap().unreadable.len() as u64, u64::from(SHARDS) * PAGES);
     }
 }

@@ -23,7 +23,8 @@ struct Warming {
 
 pub fn locate(path: PathBuf, json: bool) -> Result<()> {
     let (via, path) = via_path(path, json)?;
-    let location: Location = via.ask(Request::Locate(Ino(path.metadata()?.ino())))?;
+    let number = path.metadata()?.ino();
+    let location: Location = via.ask(Request::Locate(Ino::from_number(number)))?;
     via.print(&location, |location| {
         let cached: Vec<_> =
             location.cached.iter().map(|it| format!("{}: {}", it.node, size(it.bytes))).collect();
@@ -40,7 +41,7 @@ pub fn locate(path: PathBuf, json: bool) -> Result<()> {
             ]
         });
         let mut lines = vec![
-            format!("inode     {}, {}", location.ino.0, size(location.size)),
+            format!("inode     {}, {}", location.ino, size(location.size)),
             format!("manager   {}, of shard {}", location.manager, location.shard),
             format!("replicas  {}", location.replicas.join(", ")),
             format!("cached    {}", if cached.is_empty() { "nowhere".into() } else { cached.join(", ") }),
@@ -74,7 +75,8 @@ pub fn warm(path: PathBuf, everywhere: bool, json: bool) -> Result<()> {
     for (file, path) in files {
         let mut offset = 0;
         while offset < file.len() {
-            let step: Warmed = via.ask(Request::Warm { ino: Ino(file.ino()), offset, everywhere })?;
+            let step: Warmed =
+                via.ask(Request::Warm { ino: Ino::from_number(file.ino()), offset, everywhere })?;
             ensure!(step.nodes > 0, "{} cannot be read: see `larkfs status`", printable(&path));
             warming.nodes = if warming.bytes == 0 { step.nodes } else { step.nodes.min(warming.nodes) };
             warming.bytes += step.bytes;

@@ -69,7 +69,8 @@ fn describe(Report { status, surveyed }: &Report) -> String {
     lines.extend(status.concerns.iter().map(|concern| format!("         {concern}")));
     lines.push(format!("data     {data}"));
     let staleness = if status.health == Verdict::Isolated { ", when last heard" } else { "" };
-    lines.push(format!("nodes    {} of {} up{staleness}", status.nodes_up, status.nodes));
+    let spare = status.failures_tolerated.map_or(String::new(), |it| format!(", and any {it} may fail"));
+    lines.push(format!("nodes    {} of {} up{staleness}{spare}", status.nodes_up, status.nodes));
     if status.nodes_replaced > 0 {
         lines.push(format!("         {} more down, and rebuilt elsewhere", status.nodes_replaced));
     }

@@ -56,7 +56,7 @@ fn describe(activity: &Activity) -> String {
     let files = activity.busiest_files.iter().map(|file| {
         [
             rate(file.bytes_per_second as f64),
-            file.path.as_deref().map_or_else(|| format!("inode {}", file.ino.0), printable),
+            file.path.as_deref().map_or_else(|| format!("inode {}", file.ino), printable),
         ]
     });
     [lines.join("\n"), table(["NODE", "NAME", "READ", "WRITTEN"], nodes), table(["TRAFFIC", "FILE"], files)]

@@ -45,7 +45,8 @@ async fn carry_out(
         Request::Warm { ino, offset, everywhere } => json!(operator()?.warm(ino, offset, everywhere).await),
         Request::Check(place) => json!(operator()?.check(place).await?),
         Request::RemoveDangling(place) => json!(operator()?.remove_dangling(place).await?),
-        Request::Unreadable(from) => json!(operator()?.unreadable(from).await),
+        Request::Harmed(from) => json!(operator()?.harmed(from).await),
+        Request::StopAll => json!(operator()?.stop_all().await),
         Request::AcceptLosses => json!(operator()?.accept_losses().await),
         Request::Mendings => json!(operator()?.mendings().await),
         Request::Refound { gone, is_confirmed } => json!(match node() {

@@ -17,11 +17,15 @@ pub enum News {
     Command(Request, Replier),
     Reload,
     Terminate,
+    /// An operator is stopping all nodes.
+    AllAreStopping,
     Started(anyhow::Result<()>),
     Restart,
     Unmounted,
     DiskGone(anyhow::Error),
-    Stopped { is_clean: bool },
+    Stopped {
+        is_clean: bool,
+    },
 }
 
 pub struct Inbox {
@@ -31,6 +35,7 @@ pub struct Inbox {
     reload: UnixStream,
     bell: UnixStream,
     posted: mpsc::Receiver<News>,
+    terminations: usize,
 }
 
 /// For other threads, and tasks.
@@ -49,7 +54,10 @@ impl Inbox {
         let (bell, ringer) = UnixStream::pair()?;
         bell.set_nonblocking(true)?;
         let (sender, posted) = mpsc::channel();
-        Ok((Inbox { listener, terminate, reload, bell, posted }, Post(sender, Arc::new(ringer))))
+        Ok((
+            Inbox { listener, terminate, reload, bell, posted, terminations: 0 },
+            Post(sender, Arc::new(ringer)),
+        ))
     }
 
     /// Makes the socket for commands, if the start had no room for it.
@@ -57,6 +65,11 @@ impl Inbox {
         if self.listener.is_none() {
             self.listener = Listener::bind(data).ok().flatten();
         }
+    }
+
+    /// How often [`News::Terminate`] has been given.
+    pub fn terminations(&self) -> usize {
+        self.terminations
     }
 
     /// Waits at most `limit`.
@@ -69,6 +82,7 @@ impl Inbox {
         if take_byte(&self.bell) {
             self.posted.try_recv().unwrap_or(News::Nothing)
         } else if take_byte(&self.terminate) {
+            self.terminations += 1;
             News::Terminate
         } else if take_byte(&self.reload) {
             News::Reload

@@ -36,7 +36,7 @@ impl Site {
         let disk = DataDirectory::open(&options.data)
             .with_context(|| format!("cannot use the data directory {shown}"))?;
 
-        larkfs_node::check_format(&disk)?;
+        larkfs_upgrade::check_format(&disk)?;
         home::check(&disk)?;
         let is_member = disk.list().is_ok_and(|files| !files.is_empty());
         let seeds = address::seeds(&options.join, options.listen, is_member)?;
@@ -73,6 +73,7 @@ impl Site {
         let (path, depth) = (disk.path().as_os_str().as_encoded_bytes(), fstab::mount_depth(disk.path()));
         config.settings.lodging = Lodging::new(home::hardware().as_deref(), path, depth)
             .bound_from(fstab::source_depth(disk.path()));
+        larkfs_upgrade::upgrade(&disk)?;
         let listener =
             Listener::bind(&disk).with_context(|| format!("cannot write in the data directory {shown}"))?;
         if listener.is_none() {

@@ -1,6 +1,8 @@
 //! Each of the operator's commands, and the package.
 
+use std::collections::BTreeSet;
 use std::fs;
+use std::os::unix::fs::{DirEntryExt, MetadataExt};
 use std::sync::atomic::{AtomicBool, Ordering};
 
 use itertools::Itertools;
@@ -41,6 +43,26 @@ fn where_and_warm_agree_on_who_has_a_file_in_memory() {
     });
 }
 
+/// JavaScript holds them in floats, so `npm pack` took different files for links to one.
+#[test]
+fn inode_numbers_fit_a_float_and_are_the_same_everywhere() {
+    with_cluster(3, &[], |cluster| {
+        let (mounts, mut numbers, mut highest_shard) = (cluster.mounts(), BTreeSet::new(), 0);
+        for name in 0..30 {
+            fs::create_dir(mounts[name % 3].join(name.to_string())).unwrap();
+        }
+        for entry in fs::read_dir(&mounts[0]).unwrap().map(Result::unwrap) {
+            let (number, elsewhere) = (entry.ino(), mounts[1].join(entry.file_name()));
+            assert!(number < 1 << 53 && numbers.insert(number), "{number:#x}");
+            assert_eq!(elsewhere.metadata().unwrap().ino(), number);
+            let location = report(&["where"], elsewhere);
+            assert_eq!(location["ino"], number);
+            highest_shard = highest_shard.max(location["shard"].as_u64().unwrap());
+        }
+        assert!(highest_shard >= 32, "the lower shards' numbers have always fitted");
+    });
+}
+
 #[test]
 fn top_names_the_busy_node_and_file() {
     with_cluster(3, &[], |cluster| {
@@ -75,6 +97,48 @@ fn fsck_finds_nothing_in_a_tree_that_is_changing() {
         under_load(churn, || {
             (0..10).for_each(|_| assert_eq!(report(&["fsck"], &mounts[2])["unreadable"], 0))
         });
+    });
+}
+
+#[test]
+fn fsck_counts_a_file_with_reduced_redundancy_that_keeps_being_moved() {
+    with_cluster(3, &[], |cluster| {
+        let mount = &cluster.mounts()[0];
+        fs::write(mount.join("0"), noise(1, 100_000)).unwrap();
+        cluster.node(2).unwrap().stop().unwrap();
+        let rename = |round: u64| {
+            fs::rename(mount.join(round.to_string()), mount.join((round + 1).to_string())).unwrap()
+        };
+        under_load(rename, || assert_eq!(report(&["fsck"], mount)["reduced_redundancy"], 1));
+    });
+}
+
+#[test]
+fn a_stop_of_all_nodes_saves_what_each_has_buffered() {
+    with_cluster(6, &[], |cluster| {
+        let mounts = cluster.mounts();
+        // A child of this process would flush the files that it inherits.
+        let script = r#"import sys, os
+files = [os.open(f"{mount}/{index}", os.O_CREAT | os.O_WRONLY) for index, mount in enumerate(sys.argv[2:])]
+start, started = os.pipe()
+if not os.fork():
+    list(map(os.close, files))
+    os.read(start, 1)
+    os.execv(sys.argv[1], ["larkfs", "stop", "--all", "--json", sys.argv[3]])
+for file in files:
+    os.write(file, b"unsaved" * 100_000)
+os.write(started, b"!")
+sys.exit(os.waitstatus_to_exitcode(os.wait()[1]))"#;
+        let output = Command::new("python3").args(["-c", script, LARKFS]).args(&mounts).output().unwrap();
+        assert!(output.status.success(), "{output:?}");
+        let stopped: Value = serde_json::from_slice(&output.stdout).unwrap();
+        assert_eq!(stopped, json!({ "nodes_stopped": 6, "gave_up_writes": [], "unreached": [] }));
+        eventually("all nodes gone", || cluster.nodes().iter().all(|node| node.pid().is_none()));
+        cluster.nodes().iter().for_each(|node| node.start().unwrap());
+        eventually("the cluster back", || larkfs(&["status"], &mounts[0]).0 == 0);
+        for index in 0..6 {
+            assert!(fs::read(mounts[0].join(index.to_string())).unwrap() == b"unsaved".repeat(100_000));
+        }
     });
 }
 

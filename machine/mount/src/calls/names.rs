@@ -106,7 +106,12 @@ impl Calls {
                 break;
             }
             let kind = kind_bits(listed.entry.kind) >> libc::S_IFMT.trailing_zeros();
-            reply.push(&Dirent { ino: listed.entry.ino.0, off: listed.next, namelen: len as u32, kind });
+            reply.push(&Dirent {
+                ino: listed.entry.ino.number(),
+                off: listed.next,
+                namelen: len as u32,
+                kind,
+            });
             reply.push(&*listed.name);
             reply.push(&[0u8; ALIGNMENT][..padded - len]);
         }

@@ -35,7 +35,7 @@ pub(super) fn new_node(mode: u32, umask: u32) -> Result<NewNode, Errno> {
 impl From<Attr> for abi::Attr {
     fn from(attr: Attr) -> abi::Attr {
         abi::Attr {
-            ino: attr.ino.0,
+            ino: attr.ino.number(),
             size: attr.size,
             blocks: attr.stored_bytes.div_ceil(512),
             atime: attr.atime.seconds,

@@ -6,8 +6,8 @@
 
 use std::io;
 use std::net::SocketAddr;
-use std::sync::Arc;
 
+use larkfs_base::codec::Malformed;
 use larkfs_base::{ClusterId, DiskFormat, ReplicaId, codec};
 use larkfs_host::disk::{Disk, read_with_retries};
 use larkfs_host::{Host, Lane};
@@ -56,6 +56,30 @@ impl Identity {
     }
 
     fn read_from(disk: &dyn Disk) -> Result<Option<(Identity, DiskFormat)>, JoinError> {
+        RawIdentity::read(disk)?.map(|raw| Ok((raw.decode()?, raw.format))).transpose()
+    }
+
+    /// Durable when it returns.
+    pub async fn write(&self, host: &Host) -> io::Result<()> {
+        let (disk, raw) = (host.machine().disk(), self.raw());
+        host.blocking(Lane::Upkeep, move || raw.write(&*disk)).await
+    }
+
+    fn raw(&self) -> RawIdentity {
+        RawIdentity { format: DiskFormat::of_this_build(), fields: codec::encode(self) }
+    }
+}
+
+/// The file's record, in any format. These calls block.
+pub struct RawIdentity {
+    pub format: DiskFormat,
+    /// From format 4 on, zeros may follow them.
+    pub fields: Vec<u8>,
+}
+
+impl RawIdentity {
+    /// `None` for an empty directory.
+    pub fn read(disk: &dyn Disk) -> Result<Option<RawIdentity>, JoinError> {
         let names = disk.list()?;
         if !names.iter().any(|name| name == FILE) {
             // Fragments without their identity could be mistaken for another cluster's.
@@ -67,57 +91,47 @@ impl Identity {
         let half = bytes.len() / 2;
         let (first, second) = bytes.split_at_mut(half);
         let reads = [read_with_retries(&*file, 0, first), read_with_retries(&*file, half as u64, second)];
-        match Identity::decode(&bytes) {
+        let found = RawIdentity::find_in(&bytes);
+        if found.is_none() {
             // A disk that does not answer has not shown that the identity is lost.
-            Err(JoinError::IdentityLost) => {
-                reads.into_iter().collect::<io::Result<()>>()?;
-                Err(JoinError::IdentityLost)
-            }
-            decoded => decoded.map(Some),
+            reads.into_iter().collect::<io::Result<()>>()?;
         }
+        found.map(Some).ok_or(JoinError::IdentityLost)
     }
 
     /// Durable when it returns.
-    pub async fn write(&self, host: &Host) -> io::Result<()> {
-        let (disk, record): (Arc<dyn Disk>, _) = (host.machine().disk(), self.record());
-        host.blocking(Lane::Upkeep, move || {
-            let file = disk.open(DRAFT_FILE)?;
-            file.set_size(0)?;
-            file.write_at(0, &[&record, &record])?;
-            file.sync()?;
-            disk.rename(DRAFT_FILE, FILE)?;
-            disk.sync_names()
-        })
-        .await
+    pub fn write(&self, disk: &dyn Disk) -> io::Result<()> {
+        let (file, record) = (disk.open(DRAFT_FILE)?, self.record());
+        file.set_size(0)?;
+        file.write_at(0, &[&record, &record])?;
+        file.sync()?;
+        disk.rename(DRAFT_FILE, FILE)?;
+        disk.sync_names()
+    }
+
+    /// Fails if the fields have another layout.
+    pub fn recognise(&self) -> Result<(), Malformed> {
+        let (_, padding) = codec::decode_prefix::<Identity>(&self.fields)?;
+        if padding.iter().all(|&byte| byte == 0) { Ok(()) } else { Err(Malformed("identity")) }
     }
 
     fn record(&self) -> Vec<u8> {
-        let mut fields = [&DiskFormat::of_this_build().0.to_le_bytes()[..], &codec::encode(self)].concat();
+        let mut fields = [&self.format.0.to_le_bytes()[..], &self.fields].concat();
         let head_bytes = MAGIC.len() + size_of::<u32>();
         fields.resize((head_bytes + fields.len()).next_multiple_of(BLOCK_BYTES) - head_bytes, 0);
         [&MAGIC[..], &crc_fast::crc32_iscsi(&fields).to_le_bytes(), &fields].concat()
     }
 
-    fn decode(file: &[u8]) -> Result<(Identity, DiskFormat), JoinError> {
+    fn find_in(file: &[u8]) -> Option<RawIdentity> {
         let (first, second) = file.split_at(file.len() / 2);
-        let remnant = first_record(file).unwrap_or_default();
-        let (format, fields) =
-            [first, second, &remnant].into_iter().find_map(checked).ok_or(JoinError::IdentityLost)?;
-        if !format.is_readable() {
-            return Err(JoinError::OtherFormat(format));
-        }
-        codec::decode_prefix(fields)
-            .map(|(identity, _padding)| (identity, format))
-            .map_err(|_| JoinError::IdentityLost)
+        [first, second, &first_record(file).unwrap_or_default()].into_iter().find_map(checked)
     }
-}
 
-/// Refuses the directory of another version of larkfs, as a start does. It is for a caller that has something of its own to
-/// put there first. It blocks, and changes nothing.
-pub fn check_format(disk: &dyn Disk) -> Result<(), JoinError> {
-    match Identity::read_from(disk) {
-        Err(error @ JoinError::OtherFormat(_)) => Err(error),
-        _ => Ok(()),
+    fn decode(&self) -> Result<Identity, JoinError> {
+        if !self.format.is_readable() {
+            return Err(JoinError::OtherFormat(self.format));
+        }
+        codec::decode_prefix(&self.fields).map(|(identity, _)| identity).map_err(|_| JoinError::IdentityLost)
     }
 }
 
@@ -139,11 +153,11 @@ fn first_record(file: &[u8]) -> Option<Vec<u8>> {
     Some(record)
 }
 
-fn checked(record: &[u8]) -> Option<(DiskFormat, &[u8])> {
+fn checked(record: &[u8]) -> Option<RawIdentity> {
     let (checksum, covered) = record.strip_prefix(&MAGIC)?.split_first_chunk()?;
     let (format, fields) = covered.split_first_chunk()?;
     (crc_fast::crc32_iscsi(covered) == u32::from_le_bytes(*checksum))
-        .then_some((DiskFormat(u32::from_le_bytes(*format)), fields))
+        .then(|| RawIdentity { format: DiskFormat(u32::from_le_bytes(*format)), fields: fields.into() })
 }
 
 #[cfg(test)]
@@ -158,14 +172,15 @@ mod tests {
         let book = AddressBook::default();
         let identity =
             Identity { cluster: ClusterId(99), replica, era: 0, since: 12, phase: Phase::Member, book };
-        let file = identity.record().repeat(2);
+        let file = identity.raw().record().repeat(2);
+        let decode = |file: &[u8]| RawIdentity::find_in(file).map(|raw| raw.decode().unwrap());
         let unpadded_bytes = MAGIC.len() + 2 * size_of::<u32>() + codec::encode(&identity).len();
         for bit in 0..file.len() * 8 {
             let mut damaged = file.clone();
             damaged[bit / 8] ^= 1 << (bit % 8);
-            assert_eq!(Identity::decode(&damaged).unwrap().0, identity);
+            assert_eq!(decode(&damaged).unwrap(), identity);
             let expected = (bit / 8 >= unpadded_bytes).then_some(&identity);
-            assert_eq!(Identity::decode(&damaged[..bit / 8]).ok().map(|it| it.0).as_ref(), expected);
+            assert_eq!(decode(&damaged[..bit / 8]).as_ref(), expected);
         }
     }
 }

@@ -101,7 +101,11 @@ fn where_names_its_successor() {
 #[test]
 fn its_word_is_not_taken_that_nothing_is_lost() {
     let commands: [fn(&Scene) -> u64; 2] = [
-        |scene| scene.ask(async |operator| operator.unreadable(None).await.shards_silent),
+        |scene| {
+            scene.ask(async |operator| {
+                operator.harmed(Some(operator.harmed(None).await.next)).await.shards_silent
+            })
+        },
         |scene| scene.ask(async |operator| operator.accept_losses().await.shards_pending),
     ];
     for (number, command) in commands.into_iter().enumerate() {

@@ -25,6 +25,7 @@ mod scale;
 mod sickness;
 mod snapshots_in_turn;
 mod status;
+mod stopping;
 mod studio;
 mod times;
 mod torn_backups;

@@ -64,8 +64,8 @@ impl Operator {
 
     /// The inode's number makes the name unique. The number of its lost directory keeps it beside its neighbours.
     async fn name_in_lost_and_found(&self, attr: &Attr, last: Option<&Link>) -> Result<Link, OperatorError> {
-        let (dir, old_name) = last.map_or((0, &b""[..]), |last| (last.dir.0, last.name.as_bytes()));
-        let mut name = [format!("{dir}-{}-", attr.ino.0).as_bytes(), old_name].concat();
+        let (dir, old_name) = last.map_or((0, &b""[..]), |last| (last.dir.number(), last.name.as_bytes()));
+        let mut name = [format!("{dir}-{}-", attr.ino.number()).as_bytes(), old_name].concat();
         name.truncate(Name::BYTES_MAX);
         Ok(Link { dir: self.lost_and_found().await?, name: Name::new(&name)? })
     }

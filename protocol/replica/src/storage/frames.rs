@@ -19,6 +19,8 @@ const PAYLOAD_BYTES: usize = SECTOR_BYTES - LABEL_BYTES;
 const MAGIC: &[u8; 12] = b"larkfs raft\n";
 /// Of the framing. The records inside name their own level.
 const VERSION: u32 = 4;
+/// Earlier releases raised it for what their keys and values held, which the node's identity says too.
+const SAME_FRAMING: std::ops::RangeInclusive<u32> = 2..=VERSION;
 
 /// The first sector of each file.
 pub fn header() -> [u8; SECTOR_BYTES] {
@@ -31,9 +33,9 @@ pub fn header() -> [u8; SECTOR_BYTES] {
 
 pub fn check_header(file: &[u8]) -> Result<(), OpenError> {
     match file.first_chunk::<SECTOR_BYTES>() {
-        Some(sector) if *sector == header() => Ok(()),
         Some(sector) if is_sealed(sector) && sector[4..16] == *MAGIC => {
-            Err(OpenError::OtherFormat(u32::from_le_bytes(field(sector, 16))))
+            let version = u32::from_le_bytes(field(sector, 16));
+            if SAME_FRAMING.contains(&version) { Ok(()) } else { Err(OpenError::OtherFormat(version)) }
         }
         _ => Err(OpenError::Damaged("the log has no header".into())),
     }
@@ -41,7 +43,7 @@ pub fn check_header(file: &[u8]) -> Result<(), OpenError> {
 
 /// Whether a start could meet this, the `index`th sector of a file, and not take it for damage.
 pub fn is_sound(index: u64, sector: &Sector) -> bool {
-    if index == 0 { *sector == header() } else { label(sector).is_ok() }
+    if index == 0 { check_header(sector).is_ok() } else { label(sector).is_ok() }
 }
 
 pub fn encoded_len(payload_len: usize) -> usize {

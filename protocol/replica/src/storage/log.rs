@@ -84,6 +84,19 @@ pub struct Head {
     pub table: Option<TableId>,
 }
 
+impl Head {
+    pub fn take(&mut self, step: &Step) {
+        match *step {
+            Step::Append { ballot, commit, .. } => (self.ballot, self.commit) = (ballot, commit),
+            Step::Install { ballot, at, ref members, table, .. } => {
+                let (commit, applied, members) = (at.index, at.index, members.clone());
+                *self = Head { ballot, commit, base: at, applied, members, table: Some(table) };
+            }
+            Step::Drop { at } => *self = Head { ballot: self.ballot, base: at, ..Head::default() },
+        }
+    }
+}
+
 #[derive(Default)]
 pub struct Log {
     pub head: Head,
@@ -172,8 +185,9 @@ impl Log {
     }
 
     pub fn take(&mut self, step: Step, tables: &Tables) -> Result<(), Malformed> {
+        self.head.take(&step);
         match step {
-            Step::Append { ballot, commit, after, entries } => {
+            Step::Append { after, entries, .. } => {
                 if self.state.is_none() || !(self.head.applied..=self.last().index).contains(&after) {
                     return Err(Malformed("append to a Raft log"));
                 }
@@ -182,22 +196,13 @@ impl Log {
                 self.weight += entries.iter().map(Entry::weight).sum::<usize>();
                 self.entries.extend(entries);
                 self.saved_index = self.saved_index.min(after);
-                self.head.ballot = ballot;
-                self.head.commit = commit;
             }
-            Step::Install { ballot, at, members, table, initial } => {
+            Step::Install { table, initial, .. } => {
                 let state = tables.get(table);
                 state.write(initial);
-                let (commit, applied) = (at.index, at.index);
-                let head = Head { ballot, commit, base: at, applied, members, table: Some(table) };
-                *self = Log { head, state: Some(state), ..Log::default() };
+                *self = Log { head: self.head.clone(), state: Some(state), ..Log::default() };
             }
-            Step::Drop { at } => {
-                *self = Log {
-                    head: Head { ballot: self.head.ballot, base: at, ..Head::default() },
-                    ..Log::default()
-                };
-            }
+            Step::Drop { .. } => *self = Log { head: self.head.clone(), ..Log::default() },
         }
         Ok(())
     }

@@ -62,7 +62,7 @@ struct Table {
     cache: Cache,
 }
 
-type Index = BTreeMap<Key, Option<Bytes>>;
+pub type Index = BTreeMap<Key, Option<Bytes>>;
 
 /// Writes that are not yet in the database.
 #[derive(Default)]
@@ -270,7 +270,7 @@ impl Picture {
     }
 }
 
-fn with_pairs<T>(
+pub fn with_pairs<T>(
     [recent, frozen]: [&Index; 2],
     saved: Option<&SavedTable>,
     range: KeyRange,

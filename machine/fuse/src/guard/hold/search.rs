@@ -201,7 +201,7 @@ fn look_at(process: u32, device: DeviceNumber, needs_mappings: bool, report: &im
         else {
             continue;
         };
-        uses.open.extend(on_mount(((it.stx_dev_major, it.stx_dev_minor), Ino(it.stx_ino))));
+        uses.open.extend(on_mount(((it.stx_dev_major, it.stx_dev_minor), Ino::from_number(it.stx_ino))));
         if FileType::from_raw_mode(it.stx_mode.into()).is_socket() {
             let info = read(thread, &format!("fdinfo/{}", link.file_name().display())).unwrap_or_default();
             uses.may_receive |=

@@ -1,0 +1,24 @@
+# Inode numbers that fit a float
+
+## The problem
+An inode's id is `shard << 48 | serial`, and was given out as `st_ino`. From shard 32 on that passes 2^53, so JavaScript rounds neighbours to one value.
+`npm pack` and node-tar then took different files for links to one: 12 of 24 archives were wrong, with status 0.
+
+## Options
+| Option | Verdict |
+|---|---|
+| A table of small numbers on each machine. | They would differ between machines and restarts. |
+| A hash of 53 bits. | 500 million files would have about fourteen collisions. |
+| Smaller ids for new inodes. | Old files keep the bug, and an id names its shard in every key. |
+| **The same bits in another order: 14 of the shard above 38 of the serial.** | Chosen. Nothing stored changes, and the number is unique whatever happens. The target has 8,000 shards. |
+
+## The wrong guess
+38 bits looked ample for 62,500 files in a shard. But a shard skips serials whenever its manager has restarted, in case all its disks have gone back in time, and the skip was 2^28 plus a random 2^32.
+So the serial passed 2^38 after 114 restarts, which is months on a workstation. After 910 it would have reached the bits that the new mount uses for aliases.
+
+Skipping only when a majority has restarted was considered. It needs proof that some replica has run without a break, and saves nothing in a studio that switches off at night.
+The skip is now 2^23 plus a random 2^26, which lasts for 6,500 restarts: nine years at two a day.
+
+**The price** is reasoned. Numbers can be used twice if a shard is restored to before its last 8 million creations, where it took 268 million. Two futures of one shard that each make 10,000 files overlap once in 3,400 restores, where it was once in 215,000.
+Either matters only if another shard is restored to a later time and names such a file.
+A shard that has passed 2^38, as one may have under ea180212, gives its new files numbers above 2^53. They are still unique. Past 2^40 it skips no more.

@@ -1,0 +1,147 @@
+//! Records the disks of a small cluster that holds every kind of record: once after a clean stop, and once after a power
+//! cut amid changes. Its argument is the start of both files' names. See CONTRIBUTING.md.
+
+mod studio;
+
+use std::process::Command;
+use std::time::Duration;
+
+use larkfs_base::{Bytes, Ino, KIB, codec};
+use larkfs_client::{Access, Client, Kind, Lock, LockFamily, LockOwner, NewInode, Place, SetAttr, XattrMode};
+use larkfs_node::{Node, Verdict};
+use larkfs_world::{Computer, World};
+use studio::*;
+
+const NODES: usize = 5;
+
+type Ending = fn(&World, &[Computer], &[Node]);
+
+fn main() -> std::io::Result<()> {
+    let prefix = std::env::args().nth(1).expect("the start of the files' names");
+    for (name, end) in [("stopped", stop as Ending), ("cut", cut_power)] {
+        let world = World::new(1);
+        let computers = world.add_computers(NODES);
+        let mut nodes = start(&world, &computers);
+        wait_for(Verdict::Ok, &computers[0], &nodes[0]);
+        computers[0].run(fill(nodes[0].client()));
+        nodes[4] = crash_amid_a_save(&world, &computers, nodes[4].client());
+        // The cleaner moves what is left of the truncated files, and fences off the unfinished save.
+        world.run_for(Duration::from_secs(1800));
+        let fs = nodes[1].client();
+        let description = computers[1].run(async move { describe(&fs).await });
+        end(&world, &computers, &nodes);
+        let recording: Recording = (description, computers.iter().map(files_of).collect());
+        let path = format!("{prefix}-{name}");
+        std::fs::write(&path, codec::encode(&recording))?;
+        assert!(Command::new("xz").args(["-9e", &path]).status()?.success());
+    }
+    Ok(())
+}
+
+async fn make(fs: &Client, dir: Ino, name: &str, inode: NewInode) -> Ino {
+    fs.make(dir, name.as_bytes(), inode).await.unwrap().stat.attr.ino
+}
+
+async fn fill(fs: Client) {
+    let dir = make(&fs, Ino::ROOT, "shot", new(Kind::Directory)).await;
+    make(&fs, dir, "link", NewInode { contents: "target".into(), ..new(Kind::Symlink) }).await;
+    make(&fs, dir, "pipe", new(Kind::Fifo)).await;
+    make(&fs, dir, "device", NewInode { rdev: 0x103, ..new(Kind::CharDevice) }).await;
+    // One lives in its inode, one is stored as three copies, and one has parity.
+    for size in [100, 20 * KIB, 700 * KIB] {
+        let ino = save(&fs, dir, &format!("scène {size}"), contents(size)).await;
+        fs.setxattr(ino, b"user.artist", b"ada", XattrMode::Create).await.unwrap();
+        fs.link(ino, Ino::ROOT, size.to_string().as_bytes()).await.unwrap();
+    }
+    for number in 0..12 {
+        let ino = save(&fs, dir, &format!("cut short {number}"), contents(400 * KIB)).await;
+        for size in [9000, 30_000] {
+            fs.setattr(ino, SetAttr { size: Some(size), ..SetAttr::default() }).await.unwrap();
+        }
+    }
+}
+
+fn crash_amid_a_save(world: &World, computers: &[Computer], fs: Client) -> Node {
+    computers[4].run(async move {
+        let (_, handle) = fs.create(Ino::ROOT, b"unfinished", new(Kind::File)).await.unwrap();
+        fs.write(handle, Place::At(0), contents(2200 * KIB)).await.unwrap();
+    });
+    world.run_for(Duration::from_millis(100));
+    computers[4].restart();
+    start(world, &computers[4..]).remove(0)
+}
+
+/// With a file whose every copy is damaged.
+fn stop(world: &World, computers: &[Computer], nodes: &[Node]) {
+    let (fs, block) = (nodes[0].client(), [0xd0; 4 * KIB]);
+    let doomed = Bytes::from(block.repeat(5));
+    let ino =
+        computers[0].run(async move { save(&fs, Ino::ROOT, &format!("{UNSETTLED}lost"), doomed).await });
+    for computer in computers {
+        let file = computer.disk().mount().open("fragments").unwrap();
+        for (at, _) in files_of(computer)["fragments"].chunks(4 * KIB).enumerate().filter(|it| it.1 == block)
+        {
+            file.write_at((at * 4 * KIB) as u64, &[b"damage"]).and_then(|()| file.sync()).unwrap();
+        }
+    }
+    let fs = nodes[1].client();
+    computers[1].run_within(Duration::from_secs(60), async move { drop(read(&fs, ino).await) });
+    world.run_for(Duration::from_secs(60));
+    for (computer, node) in computers.iter().zip(nodes.iter().cloned()) {
+        computer.run(async move { node.stop().await });
+        computer.kill();
+    }
+}
+
+/// Amid transactions and a large truncation, with a lock held, a deleted file open, and a write unsaved.
+fn cut_power(world: &World, computers: &[Computer], nodes: &[Node]) {
+    let courts = [1, 2].map(|at| {
+        let (fs, name) = (nodes[at].client(), format!("{UNSETTLED}court-{at}"));
+        computers[at].run(async move { make(&fs, Ino::ROOT, &name, new(Kind::Directory)).await })
+    });
+    assert_ne!(courts[0].shard(), courts[1].shard());
+    let fs = nodes[0].client();
+    let (sieve, handle) = computers[0].run(async move {
+        let (named, handle) =
+            fs.create(Ino::ROOT, format!("{UNSETTLED}sieve").as_bytes(), new(Kind::File)).await.unwrap();
+        for at in 0..1600 {
+            fs.write(handle, Place::At(2 * at), "x".into()).await.unwrap();
+        }
+        fs.fsync(handle).await.unwrap();
+        fs.release(handle);
+        let deleted = save(&fs, Ino::ROOT, "deleted", contents(20 * KIB)).await;
+        fs.open(deleted, Access::Read).await.unwrap();
+        fs.unlink(Ino::ROOT, b"deleted").await.unwrap();
+        let locked = save(&fs, Ino::ROOT, &format!("{UNSETTLED}locked"), contents(100)).await;
+        let handle = fs.open(locked, Access::Write).await.unwrap();
+        let owner = LockOwner { family: LockFamily::Fcntl, id: 1 };
+        fs.lock(handle, Lock { owner, range: 0..10, exclusive: true, pid: 7 }, false).await.unwrap();
+        (named.stat.attr.ino, handle)
+    });
+    world.run_for(Duration::from_secs(60));
+    for ball in 0..BALLS {
+        let (fs, name) = (nodes[ball % NODES].client(), ball.to_string());
+        drop(computers[ball % NODES].spawn(async move {
+            make(&fs, courts[0], &name, new(if ball < 2 { Kind::Directory } else { Kind::File })).await;
+            for turn in 0.. {
+                let (from, to) = (courts[turn % 2], courts[(turn + 1) % 2]);
+                fs.rename(from, name.as_bytes(), to, name.as_bytes(), false).await.unwrap();
+            }
+        }));
+    }
+    let fs = nodes[3].client();
+    drop(computers[3].spawn(async move {
+        for number in 0.. {
+            make(&fs, Ino::ROOT, &format!("{UNSETTLED}new-{number}"), new(Kind::Directory)).await;
+        }
+    }));
+    world.run_for(Duration::from_millis(150));
+    let fs = nodes[0].client();
+    computers[0].run(async move {
+        fs.write(handle, Place::At(100), "unsaved".into()).await.unwrap();
+        let emptied = save(&fs, Ino::ROOT, &format!("{UNSETTLED}emptied"), contents(20 * KIB)).await;
+        fs.setattr(emptied, SetAttr { size: Some(0), ..SetAttr::default() }).await.unwrap();
+        fs.setattr(sieve, SetAttr { size: Some(3), ..SetAttr::default() }).await.unwrap();
+    });
+    computers.iter().for_each(Computer::lose_power);
+}

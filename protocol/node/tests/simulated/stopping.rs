@@ -1,0 +1,71 @@
+//! `larkfs stop --all`.
+
+use larkfs_base::{Ino, MIB};
+use larkfs_client::Place;
+use larkfs_operator::Stopped;
+use larkfs_world::Outcome;
+
+use crate::studio::{Studio, contents, empty_file, seconds};
+
+const UNSAVED_BYTES: usize = 8 * MIB;
+
+/// The last node has unsaved writes, and a link that takes far longer to save them than the others take to stop.
+fn studio_with_slow_writer() -> Studio {
+    let studio = Studio::up(3, 7);
+    let fs = studio.node(6).client();
+    studio.computers[6].set_link_rate(Some(8_000_000));
+    studio.finish(studio.computers[6].spawn(async move {
+        let (_, file) = fs.create(Ino::ROOT, b"scene", empty_file()).await.unwrap();
+        fs.write(file, Place::At(0), contents("scene", UNSAVED_BYTES)).await.unwrap();
+    }));
+    studio
+}
+
+fn ask_to_stop_all(studio: &Studio) -> Outcome<Stopped> {
+    let node = studio.node(1);
+    studio.computers[1].spawn(async move { node.operator().stop_all().await })
+}
+
+/// Does for each node what its process would, and then starts them all again.
+fn assert_all_stop_and_keep_the_scene(studio: &Studio) {
+    let running = (0..7).filter(|&index| studio.computers[index].is_running());
+    let stops = Vec::from_iter(running.map(|index| {
+        let node = studio.node(index);
+        let stop = async move {
+            node.operator().until_told_to_stop().await;
+            assert!(node.save_all().await, "node {index} gave up writes");
+            node.operator().finish_saving(true).await;
+            node.leave().await;
+        };
+        (index, studio.computers[index].spawn(stop))
+    }));
+    assert!(studio.world.run_until(seconds(90.0), || {
+        stops.iter().filter(|(_, stop)| stop.take().is_some()).for_each(|&(index, _)| studio.kill(index));
+        studio.running().count() == 0
+    }));
+    studio.computers[6].set_link_rate(None);
+    (0..7).for_each(|index| studio.restart(index));
+    studio.assert_holds(0, "scene", UNSAVED_BYTES);
+}
+
+#[test]
+fn no_node_leaves_until_all_have_saved() {
+    let studio = studio_with_slow_writer();
+    let absent = format!("ws3 ({})", studio.id(3));
+    studio.kill(3);
+    let stopped = ask_to_stop_all(&studio);
+    assert_all_stop_and_keep_the_scene(&studio);
+    assert_eq!(
+        stopped.take(),
+        Some(Stopped { nodes_stopped: 6, unreached: vec![absent], ..Stopped::default() })
+    );
+}
+
+#[test]
+fn a_stop_of_all_nodes_outlives_the_node_that_was_asked() {
+    let studio = studio_with_slow_writer();
+    drop(ask_to_stop_all(&studio));
+    studio.run_for(seconds(0.05));
+    studio.kill(1);
+    assert_all_stop_and_keep_the_scene(&studio);
+}
