@@ -65,6 +65,9 @@ def look_by(way, path):
         def through_a_copy(offset, count):
             try:
                 return os.pread(copy, os.copy_file_range(file, copy, count, offset, 0), 0)
+            except PermissionError:
+                # The keeper refuses a copy that it has held over a lapse, if the file has grown meanwhile.
+                return os.pread(copy, os.copy_file_range(file, copy, count, offset, 0), 0)
             except OSError:
                 os.dup2(fresh := os.open(f"{path}.{time.monotonic_ns()}", os.O_RDWR | os.O_CREAT), copy)
                 os.close(fresh)
@@ -104,7 +107,7 @@ class Round:
         try:
             call(*arguments)
         except (OSError, Wrong) as error:
-            if isinstance(error, Wrong) or not may_fail():
+            if isinstance(error, Wrong) and not str(error).startswith("SIGBUS") or not may_fail():
                 self.report(who, error)
 
     def write(self, subject):
@@ -118,6 +121,17 @@ class Round:
             time.sleep(chance.random() * chance.choices([0.001, 0.02, 0.5, 4], [100, 100, 5, 0.3])[0])
 
     def read(self, number, node, way, is_starved):
+        def reopen_after_a_loss(file):
+            """A crash fails the descriptors of a file whose writes it has lost."""
+            if way == "walk" or losses[file] == file.losses[node]:
+                return False
+            losses[file], looks[file] = file.losses[node], look_by(way, self.dirs[node] / file.name)
+            return True
+
+        def may_fail():
+            return reopen_after_a_loss(subject) or way == "copy" and was_killed()
+
+        losses = collections.Counter()
         chance = random.Random(f"{self.seed} {number}")
         subjects = [it for it in self.subjects if isinstance(it, Name) == (way == "walk")]
         looks = {it: look_by(way, self.dirs[node] / it.name) for it in subjects if way != "walk"}
@@ -138,7 +152,7 @@ class Round:
             for _ in range(chance.randint(1, 20)):
                 # A copy leaves unsaved writes, so the next one fails if its node has been killed since.
                 was_killed, watches[subject] = watches[subject], self.watch(node)
-                self.attempt(who, was_killed if way == "copy" else lambda: False, *check)
+                self.attempt(who, may_fail, *check)
                 self.looks[number] += 1
             time.sleep(chance.random() * 0.02)
             while self.resting[node] and (self.resting[node] + number) % 2:
@@ -166,6 +180,8 @@ class Round:
         for file in files:
             file.left_at[node] = 1 + file.saved
         fault(begin, node)
+        for file in files:
+            file.losses[node] += begin == "kill" and file.is_changing[node]
         time.sleep(chance.random() * 1.5 if kind in ("stutter", "quick-kill") else ABSENCE_SECONDS)
         self.resting[node] = 0
         time.sleep(0.3)

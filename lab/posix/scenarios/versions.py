@@ -75,6 +75,8 @@ class File(Subject):
         self.cuts = shared_numbers(16)
         # For each node that is away or only just back, one more than the version that had been saved when it left.
         self.left_at, self.sizes = shared_numbers(16), [100_000]
+        # For each node, whether it is changing the file, and how often it has been killed at that.
+        self.is_changing, self.losses = shared_numbers(16), shared_numbers(16)
 
     def create(self, dir):
         (dir / self.name).write_bytes(self.step(0).contents)
@@ -104,10 +106,15 @@ class File(Subject):
 
     def change(self, path, node, version, is_retry, chance):
         self.skip_to(version)
+        self.is_changing[:] = [False] * len(self.is_changing)
+        for stale in [key for key in self.held if key[2] != self.losses[key[0]] and key[0] == node]:
+            with contextlib.suppress(OSError):
+                os.close(self.held.pop(stale))
         (offset, data, _), size = self.step(version), len(self.step(version - 1).contents)
         appends = data and offset == size and not is_retry and chance.random() < 0.7
         flags = chance.choice([os.O_WRONLY, os.O_RDWR]) | (os.O_APPEND if appends else 0)
-        file = self.held.pop((node, flags), None) or os.open(path, flags)
+        key, self.is_changing[node] = (node, flags, self.losses[node]), True
+        file = self.held.pop(key, None) or os.open(path, flags)
         try:
             if data is None:
                 self.cuts[node] = version
@@ -119,10 +126,11 @@ class File(Subject):
                 raise OSError(0, "a short write")
             if chance.random() < 0.5:
                 os.fsync(file)
-                self.held[node, flags], file = file, None
+                self.held[key], file = file, None
         finally:
             if file:
                 os.close(file)
+        self.is_changing[node] = False
 
     def check_size(self, look):
         self.skip_to(self.saved)

@@ -7,6 +7,8 @@ from programs import *
 import resource, socket, subprocess
 
 NEW = b"new"
+# On the new mount the store has been overtaken, so its file fails there. A program that has failed says nothing.
+RIGHT = [repr(NEW), *[""] * common.IS_NEW_MOUNT]
 
 
 def by_splice(fd):
@@ -22,17 +24,18 @@ def by_ring(fd):
     entry[:] = struct.pack("BBHiqQII12xi16x", 30, 0, 0, into, -1, 2000, 3, 0, fd)
     struct.pack_into("I", rings, struct.unpack("30I", given.raw)[11], 1)
     libc.syscall(long(426), long(ring), long(1), long(1), long(1), None, long(0))
-    return os.read(out, 3)
+    os.close(into)
+    return os.read(out, 3) or os._exit(1)
 
 
 def in_new_thread(fd):
     (thread := in_background(lambda: by_sendfile(fd))).join()
-    return thread.result[0]
+    return os._exit(1) if isinstance(thread.result[0], OSError) else thread.result[0]
 
 
 def in_new_program(fd):
     code = f"import os; os.sendfile(1, {fd}, 2000, 3)"
-    return subprocess.run([sys.executable, "-c", code], pass_fds=[fd], stdout=subprocess.PIPE).stdout
+    return subprocess.run([sys.executable, "-c", code], pass_fds=[fd], capture_output=True, check=True).stdout
 
 
 def make_dirty(a, b):
@@ -53,7 +56,7 @@ def copies_through_a_pause(cluster, a, b, prepare_looks):
     programs = prepare_looks()
     storer = store()
     pause(cluster, b), [it.go() for it in programs.values()], time.sleep(2), cluster.signal(0, signal.SIGCONT)
-    wrong = {name: found for name, it in programs.items() if (found := it.answer()) != repr(NEW)}
+    wrong = {name: found for name, it in programs.items() if (found := it.answer()) not in RIGHT}
     storer.go()
     return wrong, f"of {len(programs)} copies, these did not give the saved bytes: {wrong}"
 
@@ -139,8 +142,10 @@ def node_is_killed(cluster, a, b, c):
     program = Program(lambda: os.open(a, os.O_RDONLY), look)
     storer = store()
     pause(cluster, b), program.go(), time.sleep(1), cluster.signal(0, signal.SIGKILL)
-    found = program.answer()
+    found = program.answer(1 if common.IS_NEW_MOUNT else 30)
     storer.go(), cluster.processes[0].wait(), cluster.start(0), cluster.wait(lambda: cluster.is_mounted(0))
+    # The new mount waits for the next node.
+    found = found or common.IS_NEW_MOUNT and program.answer()
     return found != repr("an error"), f"the copy gave {found}"
 
 

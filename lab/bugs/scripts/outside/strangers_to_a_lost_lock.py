@@ -25,6 +25,7 @@ from pathlib import Path
 
 sys.path.append(str(Path(__file__).resolve().parents[3] / "posix/scenarios"))
 from asynchronous import HeldBytes
+from users import HOLDER, STRANGER, become
 
 
 def hold_an_epoll():
@@ -50,12 +51,18 @@ def can_make(path):
     return False
 
 
+def can_stranger_make(path):
+    become(STRANGER)
+    return can_make(path)
+
+
 def lose_a_lock(cluster, here, there, prepare):
     """Returns the number of the process that took it, and a function that says whether its heir can make a directory."""
     def lock():
         prepared = prepare()
         os.write(report, b"."), os.read(orders, 1), os.write(report, b"%d" % can_make(f"{here}.heirs"))
     def leave():
+        become(HOLDER)
         fcntl.flock(os.open(here, os.O_RDONLY), fcntl.LOCK_EX), in_child(lock)
     save(here, b"o")
     (orders, order), (reports, report) = os.pipe(), os.pipe()
@@ -75,12 +82,12 @@ def verdict(stranger, can_heir_make):
 
 def epoll(cluster, a, b, c):
     _, can_heir_make = lose_a_lock(cluster, a, b, hold_an_epoll)
-    return verdict(Program(hold_an_epoll, lambda _: can_make(f"{a}.new")), can_heir_make)
+    return verdict(Program(hold_an_epoll, lambda _: can_stranger_make(f"{a}.new")), can_heir_make)
 
 
 def thread(cluster, a, b, c):
     locker, can_heir_make = lose_a_lock(cluster, a, b, list)
-    return verdict(Program(list, lambda _: start_thread_numbered(locker) or can_make(f"{a}.new")), can_heir_make)
+    return verdict(Program(list, lambda _: start_thread_numbered(locker) or can_stranger_make(f"{a}.new")), can_heir_make)
 
 
 def many_descriptors(cluster, a, b, c):
@@ -88,7 +95,7 @@ def many_descriptors(cluster, a, b, c):
         resource.setrlimit(resource.RLIMIT_NOFILE, (4000, 4000))
         return [os.open("/dev/null", os.O_RDONLY) for _ in range(3000)]
     _, can_heir_make = lose_a_lock(cluster, a, b, list)
-    return verdict(Program(open_many, lambda _: can_make(f"{a}.new")), can_heir_make)
+    return verdict(Program(open_many, lambda _: can_stranger_make(f"{a}.new")), can_heir_make)
 
 
 def endless_descriptors(cluster, a, b, c):
@@ -99,27 +106,27 @@ def endless_descriptors(cluster, a, b, c):
             os.fork() and os._exit(os.wait()[1])
         return descriptors
     _, can_heir_make = lose_a_lock(cluster, a, b, list)
-    return verdict(Program(open_many, lambda _: can_make(f"{a}.new")), can_heir_make)
+    return verdict(Program(open_many, lambda _: can_stranger_make(f"{a}.new")), can_heir_make)
 
 
 def process(cluster, a, b, c):
     locker, can_heir_make = lose_a_lock(cluster, a, b, list)
     for _ in range(100):
         Path("/proc/sys/kernel/ns_last_pid").write_text(str(locker - 1))
-        if (stranger := Program(list, lambda _: can_make(f"{a}.new"))).pid == locker:
+        if (stranger := Program(list, lambda _: can_stranger_make(f"{a}.new"))).pid == locker:
             return verdict(stranger, can_heir_make)
     raise LookupError("no process was given that number")
 
 
 def waiter(cluster, a, b, c):
     _, can_heir_make = lose_a_lock(cluster, a, b, list)
-    return verdict(Program(lambda: [os.dup(os.open(a, os.O_RDONLY)) for _ in range(2)], lambda _: can_make(f"{a}.new")), can_heir_make)
+    return verdict(Program(lambda: [os.dup(os.open(a, os.O_RDONLY)) for _ in range(2)], lambda _: can_stranger_make(f"{a}.new")), can_heir_make)
 
 
 def heir_of_a_waiter(cluster, a, b, c):
     _, can_heir_make = lose_a_lock(cluster, a, b, list)
     with open(a):
-        stranger = Program(list, lambda _: can_make(f"{a}.new"))
+        stranger = Program(list, lambda _: can_stranger_make(f"{a}.new"))
     return verdict(stranger, can_heir_make)
 
 
@@ -149,9 +156,10 @@ def bystanders_that_close(cluster, a, b, is_exchanged):
             order == "before it is sent" and close(own)
             assert not is_exchanged or socket.recv_fds(receiving, 1, 1)[1]
             order == "after" and close(own)
-            return can_make(f"{a}.{order}")
+            return (can_make if is_exchanged else can_stranger_make)(f"{a}.{order}")
         return Program(prepare, look)
     def lock():
+        become(HOLDER)
         fcntl.flock(descriptor := os.open(a, os.O_RDONLY), fcntl.LOCK_EX)
         return [socket.send_fds(sending, [b"."], [descriptor]) for _ in range(3)]
     save(a, b"o")
@@ -178,11 +186,12 @@ def shell_beside_an_heir(cluster, a, b, c):
     def open_and_move():
         os.dup(own := os.open(a, os.O_RDONLY)), os.close(own)
     _, can_heir_make = lose_a_lock(cluster, a, b, list)
-    return verdict(Program(open_and_move, lambda _: can_make(f"{a}.new")), can_heir_make)
+    return verdict(Program(open_and_move, lambda _: can_stranger_make(f"{a}.new")), can_heir_make)
 
 
 def sent_after_a_restart(cluster, a, b, c):
     def lock():
+        become(HOLDER)
         fcntl.flock(descriptor := os.open(a, os.O_RDONLY), fcntl.LOCK_EX)
         return [socket.send_fds(sending, [b"."], [descriptor]) for _ in range(2)]
     def receive_and_save(own):
@@ -200,8 +209,7 @@ def sent_after_a_restart(cluster, a, b, c):
     sending, receiving = socket.socketpair()
     newcomer, bystander = Program(list, receive_and_save), Program(lambda: [os.open(a, os.O_RDONLY)], receive_and_save)
     Program(lock, list)
-    cluster.processes[0].kill(), cluster.processes[0].wait(), cluster.start(0)
-    assert cluster.wait(lambda: cluster.is_mounted(0) and cluster.is_ok())
+    crash(cluster)
     with open(b) as file:
         fcntl.flock(file, fcntl.LOCK_EX), save(f"{b}.guarded", b"fresh")
         assert found_after(newcomer) == b"fresh", "even a program that never had the file open was not refused"
@@ -210,7 +218,12 @@ def sent_after_a_restart(cluster, a, b, c):
 
 
 def crash(cluster, meanwhile=list):
-    cluster.processes[0].kill(), cluster.processes[0].wait(), meanwhile(), cluster.start(0)
+    cluster.processes[0].kill(), cluster.processes[0].wait(), meanwhile()
+    # The new mount keeps its locks, unless another machine takes them.
+    for path in filter(Path.is_file, Path(cluster.mounts[1]).iterdir()) if common.IS_NEW_MOUNT else ():
+        with open(path, "r+") as file:
+            fcntl.flock(file, fcntl.LOCK_EX), fcntl.lockf(file, fcntl.LOCK_EX)
+    cluster.start(0)
     assert cluster.wait(lambda: cluster.is_mounted(0) and cluster.is_ok())
 
 
@@ -225,6 +238,7 @@ def is_free(path):
 
 def handed_over(cluster, a, is_sent_early, does_sender_end_early):
     def lock():
+        become(HOLDER)
         fcntl.flock(descriptor := os.open(a, os.O_RDONLY), fcntl.LOCK_EX), socket.send_fds(sending, [b"."], [descriptor])
     def receive(own):
         libc.close(own)
@@ -232,7 +246,7 @@ def handed_over(cluster, a, is_sent_early, does_sender_end_early):
         receiving.send(b"."), receiving.recv(1)
         os.write(report, b"%d" % can_make(f"{a}.heirs")), signal.pause()
     def move(own):
-        os.dup(own), libc.close(own), os.write(report, b"%d" % can_make(f"{a}.new")), signal.pause()
+        os.dup(own), libc.close(own), os.write(report, b"%d" % can_stranger_make(f"{a}.new")), signal.pause()
     save(a, b"o")
     (sending, receiving), (reports, report) = socket.socketpair(), os.pipe()
     heir = Program(lambda: os.open(a, os.O_RDONLY), receive)

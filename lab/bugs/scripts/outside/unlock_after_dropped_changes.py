@@ -12,7 +12,9 @@ from common import judge, say
 
 PROGRAM = """
 import ctypes, fcntl, mmap, os, sys
+import users
 base, role = sys.argv[1:]
+users.become(users.HOLDER if "loser" in role or role in ("holder", "closed") else users.STRANGER + ["neighbour", "heir", "writer", "idle"].index(role))
 libc = ctypes.CDLL(None)
 libc.mmap.restype = ctypes.c_void_p
 def lock(name):
