@@ -143,7 +143,7 @@ fn page(state: State<'_>, from: SegmentId) -> Vec<(Segment, bool)> {
 fn files_of(state: State<'_>, segments: &[Segment]) -> BTreeSet<Ino> {
     let segments = segments.iter().take(SEGMENTS_TRACED_AT_ONCE);
     let pieces = segments.flat_map(|&segment| state.pieces(Span::whole(segment), usize::MAX));
-    let mut files = BTreeSet::from_iter(pieces.map(|piece| piece.ino));
+    let mut files = BTreeSet::from_iter(pieces.filter(|it| it.retired_in.is_none()).map(|it| it.ino));
     files.retain(|&ino| state.attr(ino).is_ok_and(|attr| attr.nlink > 0));
     files
 }
