@@ -1173,3 +1173,6 @@ Verdict: sound. Each needs the option or its code. The drills and the differenti
   `operations/early_snapshots.py` stays `race`, now under L18, since what it can still show is an old answer and no longer a loss.
 - Snapshots, checked by somebody who did not write them: sound. Two tests in `cleaning.rs` drop all snapshots before their `unlink`, since the default schedule rightly keeps the file, and assert the same.
   The simulator counts scheduled history as free room, which is stricter. The benchmark `fill` counts it as space that is back, as `df` does.
+- Formats and B14, checked by somebody who did not write them: sound. The two tests of recorded disks in `formats.rs` became `upgrades.rs`, which opens three releases where they opened one, and refuses unreleased layouts where they refused format 3.
+  `a_data_directory_of_the_former_format` likewise became `a_data_directory_of_an_unreleased_build`. `stalled_listing.py` only follows the new inode numbers, and `churn.py` has lost an excuse.
+  `five_machines_are_not_ok_while_one_of_them_is_drained_but_it_can_be_retired` now expects `ok` with `failures_tolerated` at 1, and stops a node to prove it. That narrows a promise: `ok` alone no longer means that two can be spared.
