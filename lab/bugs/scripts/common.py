@@ -1,5 +1,5 @@
 """A loopback cluster whose nodes can each be given their own disk, options and environment. Needs root."""
-import contextlib, glob, hashlib, json, os, random, shutil, signal, subprocess, sys, tempfile, time, urllib.request
+import contextlib, fcntl, glob, hashlib, json, os, random, shutil, signal, subprocess, sys, tempfile, time, urllib.request
 from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
 
@@ -121,6 +121,12 @@ class Cluster:
         for index in indexes:
             self.processes[index].terminate()
         return [self.processes[index].wait() for index in indexes]
+
+    def contest_locks(self):
+        """The new mount keeps its locks through a restart, unless another machine takes them meanwhile."""
+        for path in filter(Path.is_file, Path(self.mounts[1]).iterdir()) if IS_NEW_MOUNT else ():
+            with open(path, "r+") as file:
+                fcntl.flock(file, fcntl.LOCK_EX), fcntl.lockf(file, fcntl.LOCK_EX)
 
     def is_mounted(self, index):
         is_listed = f" {self.mounts[index]} " in Path("/proc/self/mounts").read_text()

@@ -123,7 +123,8 @@ def registered_file(cluster, a, b, c):
         entry[:] = struct.pack("BBHiqQII12xi16x", 30, 0, 0, into, -1, 2000, 3, 1 << 31, 0)
         struct.pack_into("I", rings, tail, 1)
         libc.syscall(long(426), long(ring), long(1), long(1), long(1), None, long(0))
-        return os.read(out, 3)
+        os.close(into)
+        return os.read(out, 3) or os._exit(1)
     return copy_through_a_pause(cluster, b, storer(a, b), Program(prepare, look))
 
 

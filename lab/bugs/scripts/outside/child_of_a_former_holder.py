@@ -21,7 +21,7 @@ TAKER = "import fcntl, os, signal, sys; signal.alarm(20); fcntl.lockf(os.open(sy
 
 
 def restart(c):
-    c.stop(0), c.start(0, options=["--risk-wrong-answers"] * (c.binary != "larkfs"))
+    c.stop(0), c.contest_locks(), c.start(0, options=["--risk-wrong-answers"] * (c.binary != "larkfs"))
     assert c.wait(lambda: c.is_mounted(0))
 
 

@@ -218,12 +218,7 @@ def sent_after_a_restart(cluster, a, b, c):
 
 
 def crash(cluster, meanwhile=list):
-    cluster.processes[0].kill(), cluster.processes[0].wait(), meanwhile()
-    # The new mount keeps its locks, unless another machine takes them.
-    for path in filter(Path.is_file, Path(cluster.mounts[1]).iterdir()) if common.IS_NEW_MOUNT else ():
-        with open(path, "r+") as file:
-            fcntl.flock(file, fcntl.LOCK_EX), fcntl.lockf(file, fcntl.LOCK_EX)
-    cluster.start(0)
+    cluster.processes[0].kill(), cluster.processes[0].wait(), meanwhile(), cluster.contest_locks(), cluster.start(0)
     assert cluster.wait(lambda: cluster.is_mounted(0) and cluster.is_ok())
 
 

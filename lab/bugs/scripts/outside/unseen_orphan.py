@@ -9,10 +9,12 @@ unseen_orphan.py pause|restart [sent] [reaper]. Exits 1 if any of that is not so
 import contextlib, ctypes, fcntl, signal, socket, subprocess, sys
 from pathlib import Path
 from common import judge, run, say
+from users import STRANGER, become, run_as
 
 PR_SET_CHILD_SUBREAPER = 36
 HOLDER = """
-import fcntl, os, socket, sys
+import fcntl, os, socket, sys, users
+users.become(users.HOLDER)
 fcntl.flock(lock := os.open(sys.argv[1] + ".lock", os.O_RDWR | os.O_CREAT), fcntl.LOCK_EX)
 if "sent" in sys.argv:
     socket.send_fds(socket.socket(fileno=int(sys.argv[2])), [b"."], [lock]), print(flush=True), os._exit(0)
@@ -24,7 +26,7 @@ os.write(fd := os.open(sys.argv[1], os.O_WRONLY), b"old"), os.fsync(fd)
 
 
 def restart(c):
-    c.stop(0), c.start(0, options=["--risk-wrong-answers"])
+    c.stop(0), c.contest_locks(), c.start(0, options=["--risk-wrong-answers"])
     assert c.wait(lambda: c.is_mounted(0))
 
 
@@ -55,8 +57,8 @@ def case(c):
         with contextlib.suppress(OSError):
             Path(here).write_bytes(b"old")
         return Path(there).read_bytes() != b"new"
-    Path(f"{here}.bystander").write_bytes(b"fine")
-    subprocess.run(["touch", f"{here}.newcomer"], check=True)
+    become(STRANGER), Path(f"{here}.bystander").write_bytes(b"fine"), become(0)
+    subprocess.run([*run_as(STRANGER), "touch", f"{here}.newcomer"], check=True)
     holder.communicate(b"\n")
     found = Path(there).read_bytes()
     is_free = c.wait(lambda: run("flock", "-n", f"{here}.lock", "touch", f"{here}.later")[0] == 0, 30)

@@ -12,7 +12,7 @@ def case(cluster):
     assert job.stdout.readline() == "locked\n"
     os.kill(cluster.processes[0].pid, signal.SIGKILL)
     time.sleep(1)
-    cluster.start(0)
+    cluster.contest_locks(), cluster.start(0)
     try:
         assert cluster.wait(lambda: cluster.is_mounted(0))
         with open(there, "r+b", buffering=0) as successor:
