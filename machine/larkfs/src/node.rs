@@ -51,6 +51,7 @@ struct Parts {
     rpc: Rpc,
     bridge: Bridge,
     new_mount: Option<Rc<larkfs_mount::Logic>>,
+    began: larkfs_base::Instant,
     /// Set once the node has joined.
     node: OnceCell<Node>,
 }
@@ -75,9 +76,9 @@ pub fn run(options: NodeOptions) -> Result<()> {
     let baton = baton.build(|rpc, host| {
         let (rpc, bridge) = (rpc.clone(), Bridge::new(host, takes_risk));
         let logic = new_mount.as_ref().map(|mount| mount.logic(host, bare_baton)).transpose();
-        std::future::ready(
-            logic.map(|new_mount| Rc::new(Parts { rpc, bridge, new_mount, node: OnceCell::new() })),
-        )
+        std::future::ready(logic.map(|new_mount| {
+            Rc::new(Parts { rpc, bridge, new_mount, began: host.now(), node: OnceCell::new() })
+        }))
     })?;
     start(&baton, config, post.clone());
     follow_seeds_until_joined(&baton, &options)?;

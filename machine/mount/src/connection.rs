@@ -18,11 +18,11 @@ use rustix::net::{
 };
 use rustix::process::geteuid;
 
-use crate::keeper::Groups;
+use crate::keeper::Group;
 use crate::shared::Shared;
 use crate::wire::Device;
 
-const DESCRIPTORS: usize = 7;
+const DESCRIPTORS: usize = 6;
 /// A keeper that takes longer is frozen.
 const HANDOVER_TIME_MAX: Duration = Duration::from_secs(5);
 
@@ -36,7 +36,8 @@ pub(crate) struct Connection {
     pub keepers_bell: Bell,
     /// Where a restarted node asks for all this. Its address is abstract, so that it keeps no disk busy.
     pub listener: UnixListener,
-    pub groups: Option<Groups>,
+    /// Linux allows a user 128 of these, so a host that simulates a large cluster has too few.
+    pub group: Option<Group>,
 }
 
 impl Connection {
@@ -50,7 +51,7 @@ impl Connection {
         shared.nodes.store(1, SeqCst);
         shared.lapses.store(1, SeqCst);
         let complain = |error: &io::Error| tracing::warn!(%error, "without fanotify, `sendfile` can stop at a file's old end while this node is away");
-        let groups = Groups::new().inspect_err(complain).ok();
+        let group = Group::new().inspect_err(complain).ok();
         let bell = || eventfd(0, EventfdFlags::CLOEXEC | EventfdFlags::NONBLOCK).map(Bell);
         Ok(Connection {
             device,
@@ -59,7 +60,7 @@ impl Connection {
             nodes_bell: bell()?,
             keepers_bell: bell()?,
             listener,
-            groups,
+            group,
         })
     }
 
@@ -95,8 +96,7 @@ impl Connection {
             self.keepers_bell.0.as_fd(),
             self.listener.as_fd(),
         ];
-        descriptors
-            .extend(self.groups.iter().flat_map(|groups| [groups.bar.as_fd(), groups.standing.as_fd()]));
+        descriptors.extend(self.group.iter().map(|group| group.0.as_fd()));
         let node = self.shared.nodes.load(SeqCst).to_ne_bytes();
         let mut space = [MaybeUninit::uninit(); rustix::cmsg_space!(ScmRights(DESCRIPTORS))];
         let mut control = SendAncillaryBuffer::new(&mut space);
@@ -119,8 +119,8 @@ impl Connection {
         let (device, memory) = (Device(Arc::new(next()?)), File::from(next()?));
         let (shared, nodes_bell, keepers_bell) = (Shared::map(&memory)?, Bell(next()?), Bell(next()?));
         let listener = next()?.into();
-        let groups = next().ok().zip(next().ok()).map(|(bar, standing)| Groups { bar, standing });
-        Ok(Connection { device, shared, memory, nodes_bell, keepers_bell, listener, groups })
+        let group = next().ok().map(Group);
+        Ok(Connection { device, shared, memory, nodes_bell, keepers_bell, listener, group })
     }
 }
 

@@ -5,6 +5,8 @@ use std::path::PathBuf;
 
 use rustix::io::Errno;
 
+use crate::needs::Lack;
+
 #[derive(Debug, thiserror::Error)]
 pub enum MountError {
     #[error("cannot open /dev/fuse ({0}): run `modprobe fuse`, or in a container pass --device /dev/fuse")]
@@ -20,10 +22,9 @@ pub enum MountError {
     #[error("this kernel speaks FUSE 7.{0}, which is too old: larkfs needs Linux 5.14 or later")]
     OldKernel(u32),
     #[error(
-        "the node is not root, or lacks CAP_SYS_ADMIN, CAP_SYS_PTRACE or CAP_DAC_READ_SEARCH: run it as root. To mount \
-         all the same, and accept that some calls may give wrong answers, add --risk-wrong-answers"
+        "{0}. To mount all the same, and accept that some calls may give wrong answers, add --risk-wrong-answers"
     )]
-    Unprivileged,
+    Lacking(Lack),
     #[error(
         "/proc does not show the node's own process namespace: mount one that does, as `unshare --mount-proc` would"
     )]

@@ -23,7 +23,7 @@ use sd_notify::NotifyState;
 use signal_hook::consts::{SIGHUP, SIGINT, SIGTERM};
 
 use self::bar::Bar;
-pub(crate) use self::bar::Groups;
+pub(crate) use self::bar::Group;
 use self::stand_in::StandIn;
 use self::sweep::Sweep;
 use crate::connection::Connection;

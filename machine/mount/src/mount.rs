@@ -45,8 +45,10 @@ struct Mounted {
     dir: PathBuf,
     data: PathBuf,
     connection: Arc<Connection>,
-    /// The data directory of any other node must stay empty, and its mount has never shown a file.
-    is_member: AtomicBool,
+    /// Otherwise the directory has never shown the cluster's files.
+    was_member: bool,
+    /// Until then the node may yet be refused, and must leave its data directory as it is.
+    is_served: AtomicBool,
 }
 
 /// The mount's part of the node's logic.
@@ -74,8 +76,13 @@ impl Mount {
         };
         let shared = connection.shared;
         shared.refusing_from.set(if shared.refusing_from.get() > now() { NEVER } else { now() + wait });
-        let mount =
-            Mount(Arc::new(Mounted { dir, data: data.into(), connection, is_member: is_member.into() }));
+        let mount = Mount(Arc::new(Mounted {
+            dir,
+            data: data.into(),
+            connection,
+            was_member: is_member,
+            is_served: false.into(),
+        }));
         let mounted = mount.0.clone();
         keep_keeper(mounted.connection.clone(), link, move || mounted.note_keeper())?;
         mount.0.note_keeper();
@@ -111,10 +118,9 @@ impl Mount {
         logic: impl FnOnce(&T) -> &Logic + Send,
         on_unmounted: impl FnOnce() + Clone + Send + 'static,
     ) -> Result<(), MountError> {
-        let Mounted { connection, is_member, .. } = &*self.0;
-        if !is_member.swap(true, SeqCst) {
-            self.0.note_keeper();
-        }
+        let Mounted { connection, is_served, .. } = &*self.0;
+        is_served.store(true, SeqCst);
+        self.0.note_keeper();
         connection.shared.refusing_from.set(NEVER);
         let server = baton.map(|state, host| {
             let Logic { link, linux, vfs, .. } = logic(state);
@@ -134,7 +140,7 @@ impl Mount {
 
 impl Drop for Mount {
     fn drop(&mut self) {
-        if !self.0.is_member.load(SeqCst) {
+        if !self.0.was_member && !self.0.is_served.load(SeqCst) {
             self.expect_no_successor();
             let _may_be_gone = detach(&self.0.dir);
         }
@@ -148,7 +154,7 @@ impl Mounted {
             fs::write(&draft, format!("{keeper} {name}\n"))?;
             fs::rename(draft, self.data.join(KEEPER_FILE))
         };
-        if self.is_member.load(SeqCst)
+        if self.is_served.load(SeqCst)
             && let Err(error) = self.connection.name().and_then(write)
         {
             tracing::warn!(%error, "cannot name the keeper in the data directory, so a restart may break open files");

@@ -7,10 +7,24 @@ use rustix::thread::{CapabilitySet, capabilities};
 
 use crate::MountError;
 use crate::attach::open_device;
+use crate::keeper::Group;
 
 /// For a detached copy of the mount, for a caller's `syscall` in `/proc`, and for opening files by handle.
 const CAPABILITIES: CapabilitySet =
     CapabilitySet::SYS_ADMIN.union(CapabilitySet::SYS_PTRACE).union(CapabilitySet::DAC_READ_SEARCH);
+
+#[derive(Debug, thiserror::Error)]
+pub enum Lack {
+    #[error(
+        "the node is not root, or lacks CAP_SYS_ADMIN, CAP_SYS_PTRACE or CAP_DAC_READ_SEARCH: run it as root"
+    )]
+    Privilege,
+    #[error(
+        "the node cannot use fanotify: run it outside any user namespace, on a kernel that has \
+         CONFIG_FANOTIFY_ACCESS_PERMISSIONS"
+    )]
+    Fanotify,
+}
 
 /// Refuses a mount that could not keep the promises, unless its operator takes that risk.
 pub fn check_needs(takes_risk: bool) -> Result<(), MountError> {
@@ -24,12 +38,14 @@ pub fn check_needs(takes_risk: bool) -> Result<(), MountError> {
     {
         return Err(MountError::ForeignProc);
     }
-    match geteuid().is_root() && capabilities(None)?.effective.contains(CAPABILITIES) {
-        true => {}
-        false if takes_risk => tracing::warn!(
-            "some calls may give wrong answers, because the node is not root, or lacks a capability"
-        ),
-        false => return Err(MountError::Unprivileged),
+    let lack = match Group::new() {
+        _ if !geteuid().is_root() || !capabilities(None)?.effective.contains(CAPABILITIES) => Lack::Privilege,
+        Err(error) if error.raw_os_error() != Some(libc::EMFILE) => Lack::Fanotify,
+        _ => return Ok(()),
+    };
+    if !takes_risk {
+        return Err(MountError::Lacking(lack));
     }
+    tracing::warn!("some calls may give wrong answers, because {lack}");
     Ok(())
 }

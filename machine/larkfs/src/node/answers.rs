@@ -2,6 +2,7 @@
 
 use std::collections::BTreeMap;
 use std::rc::Rc;
+use std::time::Duration;
 
 use anyhow::{Context, Result};
 use larkfs_fuse::Bridge;
@@ -16,11 +17,19 @@ use super::Parts;
 use crate::control::{Replier, Request};
 use crate::http;
 
-pub(super) fn answer(parts: &Parts, host: &Host, request: Request, replier: Replier) {
-    let (node, rpc, bridge) = (parts.node.get().cloned(), parts.rpc.clone(), parts.bridge.clone());
-    let mount = parts.new_mount.clone();
+/// The mount appears before the node has joined, and a script that has seen it may ask at once.
+const JOINING_TIME: Duration = Duration::from_secs(2);
+const LOOK_INTERVAL: Duration = Duration::from_millis(10);
+
+pub(super) fn answer(parts: &Rc<Parts>, host: &Host, request: Request, replier: Replier) {
+    let parts = parts.clone();
     host.spawn(async move {
-        let answer = carry_out(node, &rpc, &bridge, mount, request).await.map_err(|error| error.to_string());
+        let Parts { rpc, bridge, new_mount, node, began, .. } = &*parts;
+        while node.get().is_none() && rpc.host().now() < *began + JOINING_TIME {
+            rpc.host().sleep(LOOK_INTERVAL).await;
+        }
+        let (node, mount) = (node.get().cloned(), new_mount.clone());
+        let answer = carry_out(node, rpc, bridge, mount, request).await.map_err(|error| error.to_string());
         defer(move || replier.reply(answer));
     });
 }

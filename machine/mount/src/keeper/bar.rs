@@ -3,7 +3,9 @@
 //! Those calls pass no gate. At a file's old end they need no page either, and would report that end. So the keeper asks
 //! fanotify for a say in every read of the mount, and lets such a call go on once the kernel has the file's true size.
 
+use std::ffi::CStr;
 use std::os::fd::{AsRawFd, FromRawFd, OwnedFd};
+use std::path::PathBuf;
 use std::sync::Arc;
 use std::sync::atomic::AtomicU64;
 use std::sync::atomic::Ordering::SeqCst;
@@ -19,6 +21,7 @@ use zerocopy::{FromBytes, IntoBytes};
 
 use crate::connection::Connection;
 use crate::linux::callers;
+use crate::shared::Shared;
 use crate::table;
 
 const RETRY_PAUSE: Duration = Duration::from_micros(200);
@@ -29,12 +32,11 @@ const GATED_CALLS: [libc::c_long; 5] =
 const COPY_FILE_RANGE: [libc::c_long; 3] = [libc::SYS_copy_file_range, 377, 391];
 const DESCRIPTORS_MAX: i32 = 1024;
 
-/// Two fanotify groups. They belong to the connection, since closing one would let its calls go.
-pub(crate) struct Groups {
-    pub bar: OwnedFd,
-    /// From Linux 6.14 a file gives events only if it was opened under a mark. This group has one that ignores them.
-    pub standing: OwnedFd,
-}
+/// A fanotify group. It belongs to the connection, since closing it would let its calls go.
+///
+/// From Linux 6.14 a file gives events only if it was opened under a mark. So the mark stays, and lifting the bar only has it
+/// ignore them.
+pub(crate) struct Group(pub OwnedFd);
 
 #[derive(FromBytes)]
 #[repr(C)]
@@ -44,19 +46,34 @@ struct Event {
     thread: u32,
 }
 
-impl Groups {
+impl Group {
     #[expect(unsafe_code)]
-    pub fn new() -> io::Result<Groups> {
+    pub fn new() -> io::Result<Group> {
         let flags = libc::FAN_CLASS_CONTENT | libc::FAN_REPORT_TID | libc::FAN_UNLIMITED_QUEUE;
         // SAFETY: this call has no pointer, and a descriptor that it returns is nobody else's.
-        let group = || unsafe {
+        let group = unsafe {
             match libc::fanotify_init(flags | libc::FAN_CLOEXEC | libc::FAN_NONBLOCK, libc::O_NONBLOCK as u32)
             {
-                -1 => Err(io::Error::last_os_error()),
-                descriptor => Ok(OwnedFd::from_raw_fd(descriptor)),
+                -1 => return Err(io::Error::last_os_error()),
+                descriptor => Group(OwnedFd::from_raw_fd(descriptor)),
             }
         };
-        Ok(Groups { bar: group()?, standing: group()? })
+        // A kernel with no permission events refuses even to look for such a mark.
+        match group.mark(libc::FAN_MARK_REMOVE, c"/") {
+            Err(error) if error.kind() != io::ErrorKind::NotFound => Err(error),
+            _ => Ok(group),
+        }
+    }
+
+    #[expect(unsafe_code)]
+    fn mark(&self, action: u32, path: &CStr) -> io::Result<()> {
+        let (flags, events) = (libc::FAN_MARK_FILESYSTEM | action, libc::FAN_ACCESS_PERM);
+        // SAFETY: the path outlives the call.
+        match unsafe { libc::fanotify_mark(self.0.as_raw_fd(), flags, events, libc::AT_FDCWD, path.as_ptr()) }
+        {
+            0 => Ok(()),
+            _ => Err(io::Error::last_os_error()),
+        }
     }
 }
 
@@ -70,12 +87,12 @@ pub(super) struct Bar {
 impl Bar {
     pub fn start(connection: &Arc<Connection>) -> io::Result<Bar> {
         let mut bar = Bar { connection: connection.clone(), mover: None, set_for: Arc::default() };
-        if let Some(groups) = &connection.groups {
+        if let Some(group) = &connection.group {
             // Nothing says which calls an earlier keeper was holding, or in which files.
-            (0..DESCRIPTORS_MAX).for_each(|descriptor| answer(groups, descriptor, false));
+            (0..DESCRIPTORS_MAX).for_each(|descriptor| answer(group, descriptor, false));
             let set_for = bar.set_for.clone();
             bar.mover =
-                Some(bar.spawn(0, move |connection, groups| keep_moving(connection, groups, &set_for))?);
+                Some(bar.spawn(0, move |connection, group| keep_moving(connection, group, &set_for))?);
             bar.spawn(1, admit_calls)?;
         }
         Ok(bar)
@@ -92,82 +109,70 @@ impl Bar {
     fn spawn(
         &self,
         index: usize,
-        job: impl FnOnce(&Connection, &Groups) + Send + 'static,
+        job: impl FnOnce(&Connection, &Group) + Send + 'static,
     ) -> io::Result<Thread> {
         let connection = self.connection.clone();
         let run = move || {
             connection.shared.keepers_threads[index].store(callers::this_thread(), SeqCst);
-            connection.groups.as_ref().map(|groups| job(&connection, groups))
+            connection.group.as_ref().map(|group| job(&connection, group))
         };
         Ok(thread::Builder::new().name("bar".into()).spawn(run)?.thread().clone())
     }
 }
 
-fn keep_moving(connection: &Connection, groups: &Groups, set_for: &AtomicU64) {
+fn keep_moving(connection: &Connection, group: &Group, set_for: &AtomicU64) {
     let (shared, mut is_set) = (connection.shared, None);
     loop {
         let lapse = shared.lapses.load(SeqCst);
         let is_due = shared.recovered.load(SeqCst) != lapse;
-        if is_set.replace(is_due) != Some(is_due) && move_bar(connection, groups, is_due).is_err() {
-            // As when another file system has been mounted on top.
-            is_set = None;
+        if is_set != Some(is_due) {
+            is_set = find_root(shared).and_then(|root| move_bar(group, root, is_due).ok()).map(|()| is_due);
         }
         set_for.store(lapse, SeqCst);
-        while shared.lapses.load(SeqCst) == lapse && (shared.recovered.load(SeqCst) != lapse) == is_due {
-            thread::park();
-        }
+        thread::park();
     }
 }
 
-#[expect(unsafe_code)]
-fn move_bar(connection: &Connection, groups: &Groups, sets: bool) -> io::Result<()> {
-    let mark = |group: &OwnedFd, action, events, path| {
-        let flags = libc::FAN_MARK_FILESYSTEM | action;
-        // SAFETY: the path is null, or a string that outlives the call.
-        match unsafe { libc::fanotify_mark(group.as_raw_fd(), flags, events, libc::AT_FDCWD, path) } {
-            0 => Ok(()),
-            _ => Err(io::Error::last_os_error()),
-        }
+/// Open files outlive `umount -l`, and the mount can be covered by another.
+fn find_root(shared: &Shared) -> Option<OwnedFd> {
+    let number = shared.device_number.load(SeqCst);
+    let root_at = |dir: PathBuf| {
+        let root = open(dir, OFlags::PATH | OFlags::CLOEXEC, Mode::empty()).ok()?;
+        let found =
+            statx(&root, "", AtFlags::EMPTY_PATH | AtFlags::STATX_DONT_SYNC, StatxFlags::empty()).ok()?;
+        (makedev(found.stx_dev_major, found.stx_dev_minor) == number).then_some(root)
     };
-    if !sets {
-        return mark(&groups.bar, libc::FAN_MARK_FLUSH, 0, ptr::null());
-    }
-    let mount = table::read()?
-        .into_iter()
-        .rfind(|mount| mount.device == connection.shared.device_number.load(SeqCst));
-    // Open files outlive `umount -l`.
-    let detached = || format!("/proc/{}/cwd", connection.shared.errands.load(SeqCst)).into();
-    let root =
-        open(mount.map_or_else(detached, |mount| mount.dir), OFlags::PATH | OFlags::CLOEXEC, Mode::empty())?;
-    let found = statx(&root, "", AtFlags::EMPTY_PATH | AtFlags::STATX_DONT_SYNC, StatxFlags::empty())?;
-    if makedev(found.stx_dev_major, found.stx_dev_minor) != connection.shared.device_number.load(SeqCst) {
-        return Err(io::ErrorKind::NotFound.into());
-    }
-    let dir = format!("/proc/self/fd/{}", root.as_raw_fd()).into_c_str()?;
-    let ignoring = libc::FAN_MARK_IGNORED_MASK | libc::FAN_MARK_IGNORED_SURV_MODIFY;
-    [(&groups.standing, ignoring), (&groups.standing, 0), (&groups.bar, 0)].into_iter().try_for_each(
-        |(group, how)| mark(group, libc::FAN_MARK_ADD | how, libc::FAN_ACCESS_PERM, dir.as_ptr()),
-    )
+    root_at(format!("/proc/{}/cwd", shared.errands.load(SeqCst)).into()).or_else(|| {
+        table::read().ok()?.into_iter().rev().filter(|it| it.device == number).find_map(|it| root_at(it.dir))
+    })
+}
+
+fn move_bar(group: &Group, root: OwnedFd, sets: bool) -> io::Result<()> {
+    let path = format!("/proc/self/fd/{}", root.as_raw_fd()).into_c_str()?;
+    let ignoring =
+        if sets { libc::FAN_MARK_REMOVE } else { libc::FAN_MARK_ADD | libc::FAN_MARK_IGNORED_SURV_MODIFY };
+    group.mark(libc::FAN_MARK_ADD, &path)?;
+    group.mark(libc::FAN_MARK_IGNORED_MASK | ignoring, &path)
 }
 
 #[expect(unsafe_code)]
-fn admit_calls(connection: &Connection, groups: &Groups) {
+fn admit_calls(connection: &Connection, group: &Group) {
     thread::scope(|scope| {
         loop {
             let (mut bytes, _interrupted) =
-                ([0; size_of::<Event>()], poll(&mut [PollFd::new(&groups.bar, PollFlags::IN)], None));
+                ([0; size_of::<Event>()], poll(&mut [PollFd::new(&group.0, PollFlags::IN)], None));
             // This opens the call's file. If that fails, so does the call.
-            if rustix::io::read(&groups.bar, &mut bytes).is_err() {
+            if rustix::io::read(&group.0, &mut bytes).is_err() {
                 continue;
             }
             let Event { descriptor, thread, .. } = zerocopy::transmute!(bytes);
             // SAFETY: the kernel has opened it for this event.
             let file = unsafe { OwnedFd::from_raw_fd(descriptor) };
             let admit = move || {
-                answer(groups, descriptor, may_go_on(connection, &file, call_of(thread)).unwrap_or(false))
+                answer(group, descriptor, may_go_on(connection, &file, call_of(thread)).unwrap_or(false))
             };
             if thread::Builder::new().name("admit".into()).spawn_scoped(scope, admit).is_err() {
-                answer(groups, descriptor, false);
+                answer(group, descriptor, false);
             }
         }
     })
@@ -198,8 +203,7 @@ fn call_of(thread: u32) -> Option<libc::c_long> {
     }
 }
 
-fn answer(groups: &Groups, descriptor: i32, allows: bool) {
+fn answer(group: &Group, descriptor: i32, allows: bool) {
     let verdict = if allows { libc::FAN_ALLOW } else { libc::FAN_DENY };
-    let _may_have_been_killed =
-        rustix::io::write(&groups.bar, [descriptor.cast_unsigned(), verdict].as_bytes());
+    let _may_have_been_killed = rustix::io::write(&group.0, [descriptor.cast_unsigned(), verdict].as_bytes());
 }

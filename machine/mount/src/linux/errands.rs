@@ -16,7 +16,8 @@ use futures::channel::oneshot;
 use larkfs_runtime::Baton;
 use larkfs_vfs::{ErrandId, Finished};
 use rustix::fs::{Mode, OFlags};
-use rustix::process::{Pid, Signal};
+use rustix::io::Errno;
+use rustix::process::{Pid, Signal, WaitId, WaitIdOptions, kill_process, waitid};
 
 use super::callers::this_thread;
 
@@ -76,7 +77,15 @@ impl Errands {
                 std::process::exit(1)
             }
         })?;
-        has_left.recv().map_err(io::Error::other)?.map(|()| errands)
+        has_left.recv().map_err(io::Error::other)??;
+        let process = Pid::from_raw(errands.process().cast_signed()).expect("it has started");
+        // If it stayed stopped by itself, the node would keep its lease and answer no recall.
+        spawn(move || {
+            while let Ok(_) | Err(Errno::INTR) = waitid(WaitId::Pid(process), WaitIdOptions::STOPPED) {
+                let _may_have_ended = kill_process(process, Signal::CONT);
+            }
+        })?;
+        Ok(errands)
     }
 
     /// `call` may use only the descriptor that it is given, which is the FUSE device, and those that errands have opened.
@@ -196,7 +205,7 @@ fn run_in_own_process(mut begin: &dyn Fn()) -> io::Result<()> {
 fn leave_node(mut kept: [RawFd; 2], node: Pid) -> io::Result<()> {
     rustix::process::set_parent_process_death_signal(Some(Signal::KILL))?;
     if rustix::process::getppid() != Some(node) {
-        rustix::process::kill_process(rustix::process::getpid(), Signal::KILL)?;
+        kill_process(rustix::process::getpid(), Signal::KILL)?;
     }
     kept.sort_unstable();
     for (first, last) in [(0, kept[0] - 1), (kept[0] + 1, kept[1] - 1), (kept[1] + 1, RawFd::MAX)] {
