@@ -149,7 +149,10 @@ pub fn run(options: NodeOptions) -> Result<()> {
     mount.iter().for_each(Mount::unmount);
     let stopped = stop(&baton, &mut inbox, post.clone());
     // A supervisor starts only a node again that has failed.
-    new_mount.iter().filter(|_| outcome.is_ok()).for_each(larkfs_mount::Mount::expect_no_successor);
+    new_mount
+        .iter()
+        .filter(|_| outcome.is_ok() && !inbox.expects_successor())
+        .for_each(larkfs_mount::Mount::expect_no_successor);
     outcome.and(stopped)
 }
 

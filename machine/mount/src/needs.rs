@@ -2,12 +2,15 @@
 
 use std::fs;
 
+use larkfs_vfs::Vnode;
+use rustix::fs::OFlags;
 use rustix::process::geteuid;
 use rustix::thread::{CapabilitySet, capabilities};
 
 use crate::MountError;
 use crate::attach::open_device;
 use crate::keeper::Group;
+use crate::linux::caches;
 
 /// For a detached copy of the mount, for a caller's `syscall` in `/proc`, and for opening files by handle.
 const CAPABILITIES: CapabilitySet =
@@ -20,10 +23,10 @@ pub enum Lack {
     )]
     Privilege,
     #[error(
-        "the node cannot use fanotify: run it outside any user namespace, on a kernel that has \
-         CONFIG_FANOTIFY_ACCESS_PERMISSIONS"
+        "the node cannot use fanotify or open_by_handle_at: run it outside any user namespace and any filter of \
+         those calls, on a kernel that has CONFIG_FANOTIFY_ACCESS_PERMISSIONS"
     )]
-    Fanotify,
+    Calls,
 }
 
 /// Refuses a mount that could not keep the promises, unless its operator takes that risk.
@@ -40,7 +43,13 @@ pub fn check_needs(takes_risk: bool) -> Result<(), MountError> {
     }
     let lack = match Group::new() {
         _ if !geteuid().is_root() || !capabilities(None)?.effective.contains(CAPABILITIES) => Lack::Privilege,
-        Err(error) if error.raw_os_error() != Some(libc::EMFILE) => Lack::Fanotify,
+        Err(error) if error.raw_os_error() != Some(libc::EMFILE) => Lack::Calls,
+        // This finds nothing outside the mount, but a filter of system calls refuses even to look.
+        _ if caches::open(Vnode::ROOT, OFlags::PATH)
+            .is_err_and(|it| matches!(it.raw_os_error(), Some(libc::EPERM | libc::ENOSYS))) =>
+        {
+            Lack::Calls
+        }
         _ => return Ok(()),
     };
     if !takes_risk {

@@ -3,11 +3,12 @@
 use std::io::{self, Read, Write};
 use std::os::fd::AsFd;
 use std::os::unix::net::UnixStream;
+use std::sync::atomic::{AtomicBool, Ordering};
 use std::sync::{Arc, mpsc};
 use std::time::Duration;
 
 use rustix::event::{PollFd, PollFlags, Timespec, poll};
-use signal_hook::consts::{SIGHUP, SIGINT, SIGTERM};
+use signal_hook::consts::{SIGHUP, SIGINT, SIGTERM, SIGUSR2};
 use signal_hook::low_level::pipe;
 
 use crate::control::{Listener, Replier, Request};
@@ -36,6 +37,7 @@ pub struct Inbox {
     bell: UnixStream,
     posted: mpsc::Receiver<News>,
     terminations: usize,
+    expects_successor: Arc<AtomicBool>,
 }
 
 /// For other threads, and tasks.
@@ -50,14 +52,21 @@ impl Post {
 
 impl Inbox {
     pub fn new(listener: Option<Listener>) -> io::Result<(Inbox, Post)> {
-        let (terminate, reload) = (catch(&[SIGTERM, SIGINT])?, catch(&[SIGHUP])?);
+        let expects_successor = Arc::default();
+        signal_hook::flag::register(SIGUSR2, Arc::clone(&expects_successor))?;
+        let (terminate, reload) = (catch(&[SIGTERM, SIGINT, SIGUSR2])?, catch(&[SIGHUP])?);
         let (bell, ringer) = UnixStream::pair()?;
         bell.set_nonblocking(true)?;
         let (sender, posted) = mpsc::channel();
         Ok((
-            Inbox { listener, terminate, reload, bell, posted, terminations: 0 },
+            Inbox { listener, terminate, reload, bell, posted, terminations: 0, expects_successor },
             Post(sender, Arc::new(ringer)),
         ))
+    }
+
+    /// Whether the stop that has been asked for is the first half of a restart.
+    pub fn expects_successor(&self) -> bool {
+        self.expects_successor.load(Ordering::SeqCst)
     }
 
     /// Makes the socket for commands, if the start had no room for it.

@@ -4,6 +4,7 @@
 //! fanotify for a say in every read of the mount, and lets such a call go on once the kernel has the file's true size.
 
 use std::ffi::CStr;
+use std::io;
 use std::os::fd::{AsRawFd, FromRawFd, OwnedFd};
 use std::path::PathBuf;
 use std::sync::Arc;
@@ -11,7 +12,6 @@ use std::sync::atomic::AtomicU64;
 use std::sync::atomic::Ordering::SeqCst;
 use std::thread::{self, Thread};
 use std::time::Duration;
-use std::{io, ptr};
 
 use larkfs_vfs::Note;
 use rustix::event::{PollFd, PollFlags, poll};
