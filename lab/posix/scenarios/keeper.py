@@ -143,7 +143,8 @@ def a_stop_saves_everything_and_open_files_work_again_after_the_next_start(a, b,
 @scenario
 def a_planned_restart_only_delays_a_program_that_is_writing(a, b, *_):
     with Actor(b, "log, count = os.open('log', O_WRONLY | O_CREAT), 0", "import time") as job:
-        job.begins("while not Path('over').exists(): count += os.write(log, b'x'); time.sleep(0.001)", is_question=False)
+        loop = "while not Path('over').exists(): count += os.write(log, b'x'); time.sleep(0.001)"
+        job.begins(loop, is_question=False)
         time.sleep(0.3), os.kill(fault("none", 1), signal.SIGUSR2)
         eventually(lambda: not fault("none", 1))
         fault("restart", 1), time.sleep(0.3), (a / "over").touch()

@@ -249,8 +249,7 @@ fn stop(baton: &Baton<Rc<Parts>>, inbox: &mut Inbox, post: Post) -> Result<()> {
                     let save = async {
                         let is_saved = node.save_all().await;
                         let Some(mount) = mount else { return is_saved };
-                        // The pages must go before the lease does, and that brings in the last stores.
-                        mount.suspend().await;
+                        mount.prepare_for_stop().await;
                         is_saved && node.save_all().await
                     };
                     let mut saved = pin!(async { node.operator().finish_saving(save.await).await });

@@ -26,7 +26,7 @@ use crate::connection::Connection;
 use crate::link::{Link, keep_keeper};
 use crate::linux::Linux;
 use crate::server::Server;
-use crate::shared::NEVER;
+use crate::shared::{NEVER, Slot};
 use crate::wire::abi::feature;
 use crate::{MountError, mount_point, readers, table};
 
@@ -34,7 +34,9 @@ use crate::{MountError, mount_point, readers, table};
 const KEEPER_FILE: &str = "keeper";
 /// A sweep that takes longer is waiting for a node.
 const SWEEP_TIME_MAX: Duration = Duration::from_secs(5);
-const SWEEP_LOOK_INTERVAL: Duration = Duration::from_millis(1);
+/// A change that takes longer is waiting for a cluster that is not there.
+const CHANGE_TIME_MAX: Duration = Duration::from_secs(10);
+const LOOK_INTERVAL: Duration = Duration::from_millis(1);
 /// If nobody says that the machine has woken, programs go on once it has been awake for this many seconds.
 const AWAKE_SECONDS_MAX: u32 = 120;
 
@@ -89,7 +91,7 @@ impl Mount {
         // Joining ends the earlier process's lease at once.
         let give_up_at = now() + SWEEP_TIME_MAX;
         while !shared.is_swept() && now() < give_up_at {
-            thread::sleep(SWEEP_LOOK_INTERVAL);
+            thread::sleep(LOOK_INTERVAL);
         }
         Ok(mount)
     }
@@ -184,18 +186,33 @@ impl Logic {
     }
 
     /// Empties the kernel's caches, and holds further writes. It ends once the node has the stores that were in them.
-    pub async fn suspend(&self) {
+    async fn suspend(&self) {
         let Some(vfs) = self.vfs.get() else { return };
         vfs.set_suspended(true);
         let swept = async {
             while !self.connection.shared.is_swept() {
-                self.host.sleep(SWEEP_LOOK_INTERVAL).await;
+                self.host.sleep(LOOK_INTERVAL).await;
             }
             larkfs_vfs::Kernel::catch_up(&*self.linux).await
         };
         if !self.connection.device.has_ended() && self.host.timeout(SWEEP_TIME_MAX, swept).await.is_err() {
             tracing::warn!("the kernel has not yet dropped all of the mount's pages");
         }
+    }
+
+    /// Finishes the changes that are under way, and leaves later ones untouched, for the keeper to refuse or pass on. The
+    /// pages must go before the lease does, and that brings in the last stores.
+    pub async fn prepare_for_stop(&self) {
+        let shared = self.connection.shared;
+        shared.last_stopping.store(shared.nodes.load(SeqCst), SeqCst);
+        let is_under_way = |slot: &Slot| {
+            matches!(slot.holder(), Holder::Node(_)) && slot.request().is_some_and(|it| it.is_change())
+        };
+        let give_up_at = self.host.now() + CHANGE_TIME_MAX;
+        while shared.slots.in_use().any(is_under_way) && self.host.now() < give_up_at {
+            self.host.sleep(LOOK_INTERVAL).await;
+        }
+        self.suspend().await
     }
 
     /// When a machine wakes, its programs run as soon as the keeper does, and would see pages that are hours old.

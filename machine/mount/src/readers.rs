@@ -130,17 +130,25 @@ impl Reader {
             None => thread::sleep(RETRY_PAUSE),
             Some(slot) if self.connection.device.receive(&slot.head, &mut self.buffer)? => {
                 self.slot = None;
-                requests.push(Taken {
-                    request: Request::take_from(&mut self.buffer)?,
-                    slot,
-                    is_orphan: false,
-                });
+                if self.is_for_successor(slot) {
+                    slots.spool_whole(slot, self.me, &self.buffer, &self.connection.memory);
+                } else {
+                    requests.push(Taken {
+                        request: Request::take_from(&mut self.buffer)?,
+                        slot,
+                        is_orphan: false,
+                    });
+                }
                 self.await_keepers_request();
             }
             Some(_) => {}
         }
         if mem::replace(&mut self.spoolings, slots.spoolings.load(SeqCst)) != self.spoolings {
-            let mut spool = Vec::from_iter(slots.take_spool(self.me).filter_map(|slot| self.adopt(slot)));
+            let mut spool = Vec::from_iter(
+                slots
+                    .take_spool(self.me, |slot| !self.is_for_successor(slot))
+                    .filter_map(|slot| self.adopt(slot)),
+            );
             spool.sort_by_key(|taken| (taken.slot.sequence(), taken.request.header.unique));
             // If this thread was stopped just after it had read a write-back, the keeper has answered that before the rest.
             let own =
@@ -150,6 +158,11 @@ impl Reader {
             requests = spool;
         }
         Ok(Some(requests).filter(|requests| !requests.is_empty()))
+    }
+
+    fn is_for_successor(&self, slot: &Slot) -> bool {
+        Holder::Node(self.connection.shared.last_stopping.load(SeqCst)) == self.me
+            && slot.request().is_some_and(|it| it.is_change())
     }
 
     /// The keeper may have read an earlier one.

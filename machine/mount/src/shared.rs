@@ -34,6 +34,8 @@ pub(crate) struct Shared {
     pub nodes: AtomicU32,
     /// The process of its errands, whose working directory is the mount.
     pub errands: AtomicU32,
+    /// The last node that has ceased to begin changes, because it is stopping.
+    pub last_stopping: AtomicU32,
     /// The last node after which no other was expected.
     pub last_stopped: AtomicU32,
     /// The present keeper's process id. Any other keeper ends.

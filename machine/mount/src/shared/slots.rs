@@ -136,11 +136,12 @@ impl Slots {
     }
 
     /// Leaves those that join the spool meanwhile, since it could miss an earlier one of them.
-    pub fn take_spool(&self, holder: Holder) -> impl Iterator<Item = &Slot> {
+    pub fn take_spool(&self, holder: Holder, wants: impl Fn(&Slot) -> bool) -> impl Iterator<Item = &Slot> {
         let last = self.sequence.load(SeqCst);
         self.in_use().filter(move |slot| {
             slot.holder() == Holder::Spool
                 && slot.sequence() <= Some(last)
+                && wants(slot)
                 && slot.pass(Holder::Spool, holder)
         })
     }

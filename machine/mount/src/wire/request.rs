@@ -56,12 +56,17 @@ impl Request {
         Reply::of(&Size { size: self.peek().map_or(0, |WriteIn { size, .. }| size), padding: 0 })
     }
 
-    /// Whether it does no harm to carry it out again, after an attempt whose outcome is unknown.
-    pub fn can_be_repeated(&self) -> bool {
+    /// Whether a program is changing a file or a name by it.
+    pub fn is_change(&self) -> bool {
         use op::*;
         let opcode = self.header.opcode;
-        !matches!(opcode, CREATE | MKNOD | MKDIR | SYMLINK | LINK | UNLINK | RMDIR | RENAME | RENAME2 | FLUSH)
-            && !matches!(opcode, SETATTR | SETXATTR | REMOVEXATTR | WRITE | FALLOCATE)
+        matches!(opcode, CREATE | MKNOD | MKDIR | SYMLINK | LINK | UNLINK | RMDIR | RENAME | RENAME2)
+            || matches!(opcode, SETATTR | SETXATTR | REMOVEXATTR | WRITE | FALLOCATE) && !self.is_write_back()
+    }
+
+    /// Whether it does no harm to carry it out again, after an attempt whose outcome is unknown.
+    pub fn can_be_repeated(&self) -> bool {
+        !self.is_change() && !self.is_write_back() && self.header.opcode != op::FLUSH
     }
 
     /// The next record, which is left in place.
