@@ -47,8 +47,11 @@ pub fn keeper() -> io::Result<()> {
     signal_hook::flag::register(SIGHUP, Arc::default())?;
     // `pkill larkfs` must spare it.
     rustix::thread::set_name(c"keeper")?;
-    let _may_stay_ordinary =
-        (rustix::process::setpriority_process(None, NICE), fs::write("/proc/self/oom_score_adj", "-1000"));
+    let _may_stay_ordinary = (
+        rustix::process::setpriority_process(None, NICE),
+        fs::write("/proc/self/autogroup", NICE.to_string()),
+        fs::write("/proc/self/oom_score_adj", "-1000"),
+    );
 
     let (connection, mut node) = (Arc::new(connection), [0; 4]);
     recv(&link, &mut node, RecvFlags::PEEK)?;

@@ -26,7 +26,7 @@ use crate::connection::Connection;
 use crate::link::{Link, keep_keeper};
 use crate::linux::Linux;
 use crate::server::Server;
-use crate::shared::{NEVER, Slot};
+use crate::shared::{Holder, NEVER, Slot};
 use crate::wire::abi::feature;
 use crate::{MountError, mount_point, readers, table};
 

@@ -50,6 +50,7 @@ pub(crate) struct Shared {
     pub swept: AtomicU64,
     /// The latest after which the node has caught up.
     pub recovered: AtomicU64,
+    pub is_barred: AtomicU32,
     /// The threads whose calls on the mount must not wait for the cluster.
     pub keepers_threads: [AtomicU32; 2],
     pub slots: Slots,

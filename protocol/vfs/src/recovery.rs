@@ -14,6 +14,8 @@ use crate::notes::{Note, Noted};
 use crate::vfs::Vfs;
 
 const SETTLINGS_AT_ONCE_MAX: usize = 32;
+/// For a `copy_file_range` that has taken an old size to reach the bar.
+const GRACE: Duration = Duration::from_millis(250);
 /// By then the keeper has long dealt with the calls that it was holding.
 const OUTGROWN_FOR: Duration = Duration::from_secs(10);
 
@@ -42,13 +44,16 @@ impl Vfs {
             .for_each_concurrent(SETTLINGS_AT_ONCE_MAX, |pages| self.settle_unasked(pages.vnode()))
             .await;
         self.host.meters().add("mount_recoveries", 1);
+        if !self.recovery.outgrown.borrow().is_empty() {
+            self.host.sleep(GRACE).await;
+        }
         self.recovery.recovered.set(lapse);
         self.lapses.keeper.note_recovery(lapse);
         self.host.sleep(OUTGROWN_FOR).await;
         self.recovery.outgrown.take();
     }
 
-    /// The kernel's size of an open file is about to be raised for another machine's writes.
+    /// The kernel's size of an open file is about to be raised.
     pub(crate) fn note_outgrown(&self, vnode: Vnode) {
         if self.recovery.recovered.get() != self.lapses.keeper.lapses() {
             let note = || self.lapses.notes.write(&Note::Outgrown(vnode));

@@ -177,7 +177,6 @@ impl Vfs {
         if self.client.size(vnode.ino()).is_some_and(|present| present < size) {
             return false;
         }
-        self.note_outgrown(vnode);
         self.errands.give_up_refreshing_below(vnode, size);
         self.vnodes.get(vnode, |known| known.sizes = *known.sizes.start()..=size.max(*known.sizes.end()));
         let raised = self.kernel.raise_size(vnode, size).map(|()| None);
@@ -352,6 +351,7 @@ impl Vfs {
 
     /// The kernel is about to raise its size to `end`, if that is lower, as it does after a write.
     pub(crate) fn note_growth(&self, vnode: Vnode, end: u64) {
+        self.note_outgrown(vnode);
         self.errands.give_up_refreshing_below(vnode, end);
         self.vnodes
             .get(vnode, |known| known.sizes = end.max(*known.sizes.start())..=end.max(*known.sizes.end()));

@@ -128,6 +128,7 @@ fn keep_moving(connection: &Connection, group: &Group, set_for: &AtomicU64) {
         if is_set != Some(is_due) {
             is_set = find_root(shared).and_then(|root| move_bar(group, root, is_due).ok()).map(|()| is_due);
         }
+        shared.is_barred.store(is_due.into(), SeqCst);
         set_for.store(lapse, SeqCst);
         thread::park();
     }
@@ -184,14 +185,24 @@ fn may_go_on(connection: &Connection, file: &OwnedFd, call: Option<libc::c_long>
         return Ok(true);
     }
     let stat = |how| statx(file, "", AtFlags::EMPTY_PATH | how, StatxFlags::SIZE);
+    let found = stat(AtFlags::STATX_DONT_SYNC)?;
     while stat(AtFlags::STATX_FORCE_SYNC)?.stx_size > stat(AtFlags::STATX_DONT_SYNC)?.stx_size {
         thread::sleep(RETRY_PAUSE);
     }
-    let number = stat(AtFlags::STATX_DONT_SYNC)?.stx_ino;
-    let has_grown = |note| matches!(note, (_, Some(Note::Outgrown(vnode))) if vnode.ino().number() == number);
-    // That call has cut its length to the old size before it came to the bar.
-    Ok(!(call.is_some_and(|call| COPY_FILE_RANGE.contains(&call))
-        && connection.shared.notes.cells().any(has_grown)))
+    if !call.is_some_and(|call| COPY_FILE_RANGE.contains(&call)) {
+        return Ok(true);
+    }
+    // That call has cut its length to the kernel's size before it came to the bar.
+    let is_outgrown =
+        |note| matches!(note, (_, Some(Note::Outgrown(vnode))) if vnode.ino().number() == found.stx_ino);
+    let has_grown = stat(AtFlags::STATX_DONT_SYNC)?.stx_size > found.stx_size
+        || connection.shared.notes.cells().any(is_outgrown);
+    // So that a second try succeeds.
+    while has_grown && connection.shared.is_barred.load(SeqCst) != 0 && connection.shared.deadline().is_some()
+    {
+        thread::sleep(super::SWEEP_LOOK_INTERVAL);
+    }
+    Ok(!has_grown)
 }
 
 fn call_of(thread: u32) -> Option<libc::c_long> {

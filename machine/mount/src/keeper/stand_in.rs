@@ -3,6 +3,7 @@
 //! It answers only its own calls; write-backs, which the sweep waits for; calls that keep a killed program from ending; and,
 //! once no node is expected any more, all the rest.
 
+use std::collections::BTreeMap;
 use std::os::fd::AsFd;
 use std::process;
 use std::sync::atomic::Ordering::SeqCst;
@@ -22,6 +23,8 @@ use crate::shared::{Holder, Slot};
 use crate::wire::abi::{Attr, AttrOut, HandleIn, LkIn, OpenOut, SetattrIn, op, set};
 use crate::wire::{Reply, Request};
 
+/// A user can have a write waiting for each of thousands of threads.
+const SPOOLED_BYTES_PER_USER_MAX: usize = 512 << 20;
 const REQUESTS_PER_ROUND_MAX: usize = 256;
 /// The kernel writes no page back while a truncation waits.
 const TRUNCATION_IN_THE_WAY_AFTER: Duration = Duration::from_millis(100);
@@ -48,6 +51,12 @@ impl StandIn<'_> {
                 .spool_orphans(|holder| matches!(holder, Holder::Keeper(process) if is_gone(process)));
             self.connection.nodes_bell.ring();
         }
+        let mut waiting_bytes = BTreeMap::new();
+        let mut exceeds_share = |request: &Request| {
+            let bytes = waiting_bytes.entry(request.header.uid).or_insert(0);
+            *bytes += request.header.len as usize;
+            *bytes > SPOOLED_BYTES_PER_USER_MAX && request.header.opcode == op::WRITE
+        };
         for slot in shared.slots.in_use().filter(|slot| !slot.is_answered()) {
             let Some(request) = slot.request() else { continue };
             if request.is_write_back() {
@@ -58,6 +67,8 @@ impl StandIn<'_> {
                 continue;
             } else if now() >= shared.refusing_from.get() || closes_own_file(&request) {
                 self.refuse(slot, &request, Errno::NOTCONN);
+            } else if exceeds_share(&request) && slot.is_untouched() {
+                self.refuse(slot, &request, Errno::NOMEM);
             } else if looks && is_forsaken(&request) || slot.is_untouched() && is_in_the_way(&request, sweep)
             {
                 self.refuse(slot, &request, Errno::INTR);
