@@ -30,7 +30,8 @@ impl Fills {
         let reports: Vec<_> =
             views.filter(|view| newest.is_up(view.me())).map(|view| view.report()).collect();
         let all: Space = reports.iter().map(|report| report.space).sum();
-        let garbage_bytes: u64 = reports.iter().map(|report| report.garbage.bytes).sum();
+        // Scheduled history is no more an excuse than garbage is.
+        let garbage_bytes: u64 = reports.iter().map(|it| it.garbage.bytes + it.history.scheduled_bytes).sum();
         let is_filled =
             |station: &&Station| station.filled_until.is_some_and(|until| studio.world.now() < until);
         let filled = studio.stations.iter().filter(is_filled).count();

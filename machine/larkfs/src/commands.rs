@@ -10,6 +10,7 @@ mod snapshots;
 mod status;
 mod stop;
 mod top;
+mod usage;
 
 use std::io::{Write, stdout};
 use std::path::PathBuf;
@@ -125,6 +126,17 @@ pub enum Command {
         #[command(flatten)]
         via: Via,
     },
+    /// Show how much a tree holds, without holes, parity or history. A file with several names counts once.
+    Du {
+        /// Print JSON.
+        #[arg(long)]
+        json: bool,
+        /// A file or directory on a larkfs mount.
+        path: PathBuf,
+    },
+    /// Set, list and clear limits on how much a tree may hold.
+    #[command(subcommand)]
+    Quota(usage::QuotaCommand),
     /// Keep no history below an empty directory, such as a frame cache.
     ///
     /// Snapshots and backups show it as empty. A move into or out of it is a copy, as between file systems.
@@ -240,6 +252,8 @@ impl Command {
             Command::Backup { dest, keep, verify, via } => {
                 return block_on(backup::run(&via, &dest, keep.into(), verify));
             }
+            Command::Du { json, path } => block_on(usage::print(&path, json))?,
+            Command::Quota(command) => block_on(command.run())?,
             Command::Snapshot(command) => block_on(command.run())?,
             Command::Versions { json, path } => block_on(restore::list_versions(&path, json))?,
             Command::Changes { a, b, via } => block_on(snapshots::list_changes(&via, [&a, &b]))?,

@@ -206,12 +206,11 @@ fn start(baton: &Baton<Rc<Parts>>, config: Config, post: Post) {
         let parts = parts.clone();
         host.spawn(async move {
             let started = match &parts.new_mount {
-                Some(mount) => {
-                    Node::start_fs(&parts.rpc, config, |view, log, cache| {
-                        mount.start_client(view, |kernel| larkfs_fs::Client::start(view, log, cache, kernel))
-                    })
-                    .await
-                }
+                Some(mount) => Node::start_fs(&parts.rpc, config, |view, log, cache| {
+                    mount.start_client(view, |kernel| larkfs_fs::Client::start(view, log, cache, kernel))
+                })
+                .await
+                .inspect(|node| mount.show_history(node.history())),
                 None => Node::start(&parts.rpc, config, parts.bridge.kernel())
                     .await
                     .inspect(|node| parts.bridge.attach(&node.client(), node.view())),

@@ -5,12 +5,14 @@ mod files;
 mod locks;
 mod names;
 mod records;
+mod snapshots;
 
 use std::future::ready;
 use std::rc::Rc;
 
 use futures::FutureExt;
 use futures::future::LocalBoxFuture;
+use larkfs_history::Browser;
 use larkfs_vfs::{ErrandId, Origin, Vfs};
 use rustix::io::Errno;
 
@@ -23,6 +25,7 @@ use crate::wire::{Reply, Request};
 
 pub(crate) struct Calls {
     pub vfs: Rc<Vfs>,
+    pub browser: Browser,
     pub errands: Errands,
     pub link: Rc<Link>,
 }
@@ -53,6 +56,7 @@ impl Calls {
             self.errands.errand_of(thread).or(self.link.is_keepers(thread).then_some(ErrandId::OTHER));
         let origin = Origin { uid, gid, thread, errand };
         match opcode {
+            _ if Browser::owns(request.vnode().0) => self.browse(origin, request).boxed_local(),
             op::OPEN | op::CREATE | op::OPENDIR if !self.link.has_room() => {
                 ready(Err(Errno::NFILE.into())).boxed_local()
             }

@@ -23,7 +23,18 @@ impl From<larkfs_vfs::Error> for Failure {
             larkfs_vfs::Error::Interrupted => Failure(Errno::INTR),
             larkfs_vfs::Error::TryAgain => Failure(Errno::AGAIN),
             larkfs_vfs::Error::TextBusy => Failure(Errno::TXTBSY),
+            larkfs_vfs::Error::OverQuota => Failure(Errno::DQUOT),
             larkfs_vfs::Error::Unusable => Failure(Errno::IO),
+        }
+    }
+}
+
+impl From<larkfs_history::Error> for Failure {
+    fn from(error: larkfs_history::Error) -> Failure {
+        match error {
+            larkfs_history::Error::Refused(refusal) => Error::Refused(refusal).into(),
+            larkfs_history::Error::Dropped => Failure(Errno::STALE),
+            _ => Failure(Errno::IO),
         }
     }
 }

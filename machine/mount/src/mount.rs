@@ -13,6 +13,7 @@ use std::time::Duration;
 use std::{fs, io, thread};
 
 use larkfs_fs::Client;
+use larkfs_history::{Browser, History};
 use larkfs_host::Host;
 use larkfs_map::View;
 use larkfs_runtime::{Baton, now};
@@ -60,6 +61,7 @@ pub struct Logic {
     link: Rc<Link>,
     linux: Rc<Linux>,
     vfs: OnceCell<Rc<Vfs>>,
+    history: OnceCell<History>,
     /// Counts the sleeps that have begun and ended.
     sleeps: Cell<u64>,
 }
@@ -109,6 +111,7 @@ impl Mount {
             link: Rc::new(Link::new(connection.clone())),
             linux: Rc::new(linux),
             vfs: OnceCell::new(),
+            history: OnceCell::new(),
             sleeps: Cell::new(0),
         }))
     }
@@ -125,9 +128,10 @@ impl Mount {
         self.0.note_keeper();
         connection.shared.refusing_from.set(NEVER);
         let server = baton.map(|state, host| {
-            let Logic { link, linux, vfs, .. } = logic(state);
+            let Logic { link, linux, vfs, history, .. } = logic(state);
+            let browser = Browser::new(history.get().expect("the node has started").clone());
             let (vfs, errands) = (vfs.get().expect("the node has started").clone(), linux.errands().clone());
-            Server::new(host, connection.clone(), Calls { vfs, errands, link: link.clone() })
+            Server::new(host, connection.clone(), Calls { vfs, browser, errands, link: link.clone() })
         });
         table::watch(connection.shared.device_number.load(SeqCst), on_unmounted.clone())?;
         Ok(readers::start(connection.clone(), server, on_unmounted)?)
@@ -183,6 +187,11 @@ impl Logic {
             .get_or_init(|| Vfs::start(view, self.linux.clone(), self.link.clone(), start))
             .client()
             .clone()
+    }
+
+    /// What `.snapshot` shows.
+    pub fn show_history(&self, history: &History) {
+        self.history.get_or_init(|| history.clone());
     }
 
     /// Empties the kernel's caches, and holds further writes. It ends once the node has the stores that were in them.

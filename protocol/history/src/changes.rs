@@ -14,7 +14,7 @@ use serde::Serialize;
 
 use crate::history::{all_pages, by_shard, gather, unpack};
 use crate::questions::{INODES_PER_QUESTION_MAX, Question};
-use crate::{Error, History, Result, child_path, walk};
+use crate::{Error, History, Result, Trail, child_path, walk};
 
 const INODES_PER_SEARCH_MAX: usize = 16_384;
 
@@ -190,6 +190,17 @@ impl History {
         Ok(names)
     }
 
+    /// Where a directory is today.
+    pub async fn trail_to(&self, dir: Ino) -> Result<Trail> {
+        // Otherwise every shard would be searched for its name.
+        self.version(Epoch::END, dir).await?.ok_or(Refusal::NotFound)?;
+        let dirs = self.ancestry(Epoch::END, [dir].into()).await?;
+        let links = links_down_to(dirs[&dir].first(), &dirs)?;
+        let entries =
+            links.iter().map(|it| it.dir).chain([dir]).map(|ino| Entry { ino, kind: Kind::Directory });
+        Ok(Trail { entries: entries.collect(), names: links.iter().map(|it| it.name.clone()).collect() })
+    }
+
     /// The names of `dirs`, and of all directories above them.
     async fn ancestry(&self, snapshot: Epoch, mut dirs: BTreeSet<Ino>) -> Result<Names> {
         let mut all = Names::new();
@@ -205,13 +216,15 @@ impl History {
 }
 
 /// `None` stands for the root. This fails only if shards have gone on from copies of different ages.
-fn path_of<'a>(link: Option<&'a Link>, dirs: &'a Names) -> Result<PathBuf> {
-    let upwards =
+fn links_down_to<'a>(link: Option<&'a Link>, dirs: &'a Names) -> Result<Vec<&'a Link>> {
+    let mut links =
         Vec::from_iter(std::iter::successors(link, |link| dirs.get(&link.dir)?.first()).take(dirs.len()));
-    match upwards.last().is_none_or(|top| top.dir == Ino::ROOT) {
-        true => Ok(upwards.iter().rfold(PathBuf::new(), |path, link| child_path(&path, &link.name))),
-        false => Err(Error::Inconsistent),
-    }
+    links.reverse();
+    links.first().is_none_or(|top| top.dir == Ino::ROOT).then_some(links).ok_or(Error::Inconsistent)
+}
+
+fn path_of(link: Option<&Link>, dirs: &Names) -> Result<PathBuf> {
+    Ok(links_down_to(link, dirs)?.iter().fold(PathBuf::new(), |path, link| child_path(&path, &link.name)))
 }
 
 fn kind_of_change(before: &Version, after: &Version) -> Option<ChangeKind> {

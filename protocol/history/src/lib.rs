@@ -12,18 +12,24 @@
 //! | `versions` | finding a path in each snapshot |
 //! | `changes` | what differs between two snapshots |
 //! | `restore` | putting a file or a tree back |
+//! | `browser` | the `.snapshot` of every directory |
+//! | `usage` | how much a tree holds, and whether that is over its quota |
 
+mod browser;
 mod changes;
 mod guest;
 mod history;
 mod questions;
 mod restore;
 mod service;
+mod usage;
 mod versions;
 
+pub use browser::{Browser, Found, Listed};
 pub use changes::{Change, ChangeKind};
 pub use history::{History, child_path, walk};
 pub use larkfs_shard::Version;
 pub use restore::{Mount, Outcome, Restore};
 pub use service::{Answer, Error, Overview, Pieces, Request, Result};
+pub use usage::Usage;
 pub use versions::{FileVersion, Trail};

@@ -4,7 +4,7 @@ use std::rc::Rc;
 
 use larkfs_base::{Bytes, Epoch, Ino, KIB, ShardId};
 use larkfs_host::rpc::{self, Method, Service};
-use larkfs_manager::{Failure, Manager, Managers};
+use larkfs_manager::{Failure, Manager, Managers, Tally};
 use larkfs_meta::{Name, Redirect, Refusal};
 use larkfs_shard::{Link, Obstacle, Page, Past, State, Version};
 use serde::{Deserialize, Serialize};
@@ -14,6 +14,7 @@ use crate::{Answer, Error, Result};
 pub(crate) const INODES_PER_QUESTION_MAX: usize = 256;
 /// Answers share a connection with Raft.
 const XATTR_BYTES_PER_ANSWER_MAX: usize = 256 * KIB;
+const NAMES_PER_ANSWER_MAX: usize = 16_384;
 const PAGES_PER_SEARCH_MAX: usize = 32;
 
 #[derive(Debug, Clone, Serialize, Deserialize)]
@@ -58,7 +59,21 @@ impl rpc::Request for MarkAsScratch {
     type Reply = Result<Result<(), Refusal>, Redirect>;
 }
 
+/// The reply may cover only the first few.
+#[derive(Serialize, Deserialize)]
+pub(crate) struct AskTallies {
+    pub shard: ShardId,
+    pub of: Vec<(Ino, Option<Name>)>,
+    pub complaint: bool,
+}
+
+impl rpc::Request for AskTallies {
+    const METHOD: Method = Method(Service::Manager, 44);
+    type Reply = Result<Vec<Tally>, Redirect>;
+}
+
 pub(crate) fn serve(managers: &Managers) {
+    managers.serve(|ask: &AskTallies| (ask.shard, ask.complaint), tally);
     managers.serve(|ask: &AskPast| (ask.shard, ask.complaint), answer);
     managers.serve(|mark: &MarkAsScratch| (mark.dir.shard(), mark.complaint), mark_as_scratch);
 }
@@ -119,6 +134,19 @@ fn versions(past: Past<'_>, inos: &[Ino]) -> Vec<Option<Version>> {
         Some(version)
     };
     inos.iter().take(INODES_PER_QUESTION_MAX).map_while(next).collect()
+}
+
+async fn tally(manager: Rc<Manager>, ask: AskTallies) -> Result<Vec<Tally>, Redirect> {
+    let (mut tallies, mut names) = (Vec::new(), 0);
+    for key in ask.of.into_iter().take(INODES_PER_QUESTION_MAX) {
+        let tally = manager.tally(key).await;
+        names += tally.further.len() + tally.linked.len();
+        tallies.push(tally);
+        if names >= NAMES_PER_ANSWER_MAX {
+            break;
+        }
+    }
+    Ok(tallies)
 }
 
 async fn mark_as_scratch(manager: Rc<Manager>, mark: MarkAsScratch) -> Result<Result<(), Refusal>, Redirect> {

@@ -142,8 +142,6 @@ impl<M: Mount> Restore<'_, M> {
     /// Missing directories above the path are made again, with nothing else in them. A name that cannot be restored is
     /// reported, and does not stop the others.
     pub async fn run(&self, mut trail: Trail) -> Result<()> {
-        let path_of =
-            |names: &[Name]| names.iter().fold(PathBuf::new(), |path, name| child_path(&path, name));
         let top = self.history.case_of(self.snapshot, &trail).await?.ok_or(Refusal::NotFound)?;
         let depth = trail.names.len().saturating_sub(1);
         while trail.entries.len() <= depth {
@@ -153,12 +151,7 @@ impl<M: Mount> Restore<'_, M> {
             trail.entries.push(Entry { ino: outcome.ok_or(Refusal::Invalid)?.1?, kind: Kind::Directory });
         }
         let below = self
-            .treat(
-                trail.entries[depth].ino,
-                &path_of(&trail.names[..depth]),
-                vec![top],
-                trail.names.is_empty(),
-            )
+            .treat(trail.entries[depth].ino, &trail.prefix(depth).path(), vec![top], trail.names.is_empty())
             .await?;
         walk(below, async |pair: Pair| match self.fill(&pair).await {
             Err(Error::Refused(refusal)) => {

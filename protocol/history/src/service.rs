@@ -1,5 +1,6 @@
 //! A node's answers to requests. Each takes a bounded amount of its memory, and waits for as long as the cluster needs.
 
+use std::collections::BTreeMap;
 use std::ops::Range;
 use std::rc::Rc;
 use std::time::Duration;
@@ -8,15 +9,15 @@ use futures::future::try_join_all;
 use larkfs_base::{Bytes, ClusterId, Epoch, Ino, MIB, Segment, ShardId, lease_times};
 use larkfs_cache::{Cache, Location};
 use larkfs_host::Class;
-use larkfs_manager::{Managers, Revive};
-use larkfs_map::{Catalog, Order, PetitionError, View};
+use larkfs_manager::{Managers, Revive, Tally};
+use larkfs_map::{Catalog, Order, PetitionError, Quota, View};
 use larkfs_meta::{Data, Entry, Extent, Name, Redirect, Refusal, SegmentState, Verify};
 use larkfs_shard::{Changed, Link, Page, Version};
 use rand::Rng;
 use serde::{Deserialize, Serialize};
 
 use crate::History;
-use crate::questions::{self, AskPast, MarkAsScratch, Question};
+use crate::questions::{self, AskPast, AskTallies, MarkAsScratch, Question};
 
 const READ_BYTES_MAX: u64 = 2 * MIB as u64;
 const READ_RETRY_PAUSE_MIN: Duration = Duration::from_millis(2);
@@ -72,6 +73,7 @@ pub enum Request {
     },
     Revive(Revive),
     MarkAsScratch(Ino),
+    Tallies(ShardId, Vec<(Ino, Option<Name>)>),
 }
 
 #[derive(Debug, Clone, Serialize, Deserialize)]
@@ -87,6 +89,7 @@ pub enum Answer {
     LastNames(Vec<Link>),
     Links(Page<(Link, Entry), Link>),
     Pieces(Pieces),
+    Tallies(Vec<Tally>),
     Revived(Vec<(Name, Result<Ino, Refusal>)>),
 }
 
@@ -94,6 +97,7 @@ pub enum Answer {
 #[derive(Debug, Clone, Serialize, Deserialize)]
 pub struct Overview {
     pub catalog: Catalog,
+    pub quotas: BTreeMap<Ino, Quota>,
     pub shards: usize,
     pub cluster: ClusterId,
     pub era: u64,
@@ -117,7 +121,9 @@ impl History {
     pub fn start(view: &View, managers: &Managers, cache: &Cache) -> History {
         questions::serve(managers);
         let node = Rc::new(Node { view: view.clone(), managers: managers.clone(), cache: cache.clone() });
-        History::new(move |request| node.clone().answer(request))
+        let history = History::new(move |request| node.clone().answer(request));
+        view.host().spawn(history.clone().watch_quotas(view.clone(), managers.clone()));
+        history
     }
 }
 
@@ -136,6 +142,7 @@ impl Node {
                 let map = view.map();
                 Answer::Overview(Overview {
                     catalog: map.catalog.clone(),
+                    quotas: map.quotas.clone(),
                     shards: map.shards.len(),
                     cluster: map.cluster,
                     era: map.lineage.era(),
@@ -153,6 +160,9 @@ impl Node {
             }
             Request::Revive(revive) => Answer::Revived(
                 router.call(revive.dir.shard(), |complaint| Revive { complaint, ..revive.clone() }).await?,
+            ),
+            Request::Tallies(shard, of) => Answer::Tallies(
+                router.call(shard, |complaint| AskTallies { shard, of: of.clone(), complaint }).await?,
             ),
             Request::MarkAsScratch(dir) => {
                 router.call(dir.shard(), |complaint| MarkAsScratch { dir, complaint }).await??;

@@ -1,12 +1,15 @@
 //! Finding what a path of today led to in each snapshot.
 
+use std::collections::BTreeMap;
+use std::path::PathBuf;
+
 use larkfs_base::{Epoch, Ino};
 use larkfs_map::Catalog;
 use larkfs_meta::{Entry, Kind, Name, Refusal};
 use larkfs_shard::Version;
 
 use crate::history::gather;
-use crate::{Error, History, Result};
+use crate::{Error, History, Result, child_path};
 
 /// A path from the root, as far as it exists today.
 #[derive(Debug, Clone)]
@@ -20,6 +23,10 @@ impl Trail {
     /// What the whole path leads to.
     pub fn target(&self) -> Option<Entry> {
         self.entries.get(self.names.len()).copied()
+    }
+
+    pub fn path(&self) -> PathBuf {
+        self.names.iter().fold(PathBuf::new(), |path, name| child_path(&path, name))
     }
 
     /// Of the first `len` names.
@@ -62,18 +69,24 @@ impl History {
         Ok(None)
     }
 
-    /// Oldest first. A snapshot that is dropped meanwhile is left out, and so is one that a guest may not look into.
-    pub async fn distinct_versions(&self, catalog: &Catalog, trail: &Trail) -> Result<Vec<FileVersion>> {
+    /// A snapshot that is dropped meanwhile is left out, and so is one that a guest may not look into.
+    pub(crate) async fn locate_in_all(
+        &self,
+        catalog: &Catalog,
+        trail: &Trail,
+    ) -> Result<BTreeMap<Epoch, Version>> {
         let locate = async |&snapshot| match self.locate(snapshot, trail).await {
             Err(Error::Dropped | Error::Refused(Refusal::Denied)) => Ok(Vec::new()),
-            found => Ok(Vec::from_iter(found?.map(|version| FileVersion {
-                version,
-                first: snapshot,
-                last: snapshot,
-            }))),
+            found => Ok(Vec::from_iter(found?.map(|version| (snapshot, version)))),
         };
-        let mut versions = gather(catalog.snapshots.keys().map(locate)).await?;
-        versions.sort_by_key(|it| it.first);
+        Ok(gather(catalog.snapshots.keys().map(locate)).await?.into_iter().collect())
+    }
+
+    /// Oldest first.
+    pub async fn distinct_versions(&self, catalog: &Catalog, trail: &Trail) -> Result<Vec<FileVersion>> {
+        let found = self.locate_in_all(catalog, trail).await?.into_iter();
+        let mut versions =
+            Vec::from_iter(found.map(|(first, version)| FileVersion { version, first, last: first }));
         versions.dedup_by(|next, run| {
             let is_same = next.version.is_same_as(&run.version);
             run.last = if is_same { next.last } else { run.last };

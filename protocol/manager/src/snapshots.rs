@@ -114,6 +114,7 @@ impl Manager {
                 let all = &mut report.history;
                 all.scheduled_bytes = all.scheduled_bytes - old.scheduled_bytes + new.scheduled_bytes;
                 all.pinned_bytes = all.pinned_bytes - old.pinned_bytes + new.pinned_bytes;
+                self.host().meters().set("manager_scheduled_history_bytes", all.scheduled_bytes);
             })
         };
         let mut reported =

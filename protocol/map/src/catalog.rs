@@ -3,7 +3,7 @@
 use std::collections::BTreeMap;
 use std::time::{Duration, UNIX_EPOCH};
 
-use larkfs_base::{Epoch, Timestamp, lease_times};
+use larkfs_base::{Epoch, Ino, Timestamp, lease_times};
 use larkfs_host::rpc::{Method, Request, Service};
 use serde::{Deserialize, Serialize};
 
@@ -134,7 +134,7 @@ impl std::iter::Sum for HistorySpace {
     }
 }
 
-/// A change to the catalog. Each may be sent twice.
+/// A change to the catalog or the quotas. Each may be sent twice.
 #[derive(Debug, Clone, PartialEq, Serialize, Deserialize)]
 pub enum Order {
     /// `tag` is drawn at random, and tells a repeat from a second snapshot. With no name, it is named after the time.
@@ -148,6 +148,10 @@ pub enum Order {
     /// `None` brings back the default.
     Schedule(Option<Vec<Tier>>),
     NoteBackup(Epoch),
+    /// Sets a directory's limit in bytes, or clears it.
+    Quota(Ino, Option<u64>),
+    /// How many bytes there are below a directory that has a quota.
+    NoteUsage(Ino, u64),
 }
 
 impl Request for Order {

@@ -16,7 +16,9 @@ pub use catalog::{
     Catalog, CatalogHead, Fulfilment, HistorySpace, Order, Retention, Snapshot, Tier, name_after_time,
     time_as_text,
 };
-pub use cluster::{ClusterMap, Council, Edit, Group, LeaseState, Member, Readability, Shard, Slot, Standing};
+pub use cluster::{
+    ClusterMap, Council, Edit, Group, LeaseState, Member, Quota, Readability, Shard, Slot, Standing,
+};
 pub use condition::{Ailment, Condition};
 pub use lineage::{Kinship, Lineage, Mark, Parting, Reign};
 pub use missing::Missing;

@@ -102,7 +102,9 @@ impl<'a> State<'a> {
 impl Past<'_> {
     /// Only of an inode that had a name.
     pub fn attr(self, ino: Ino) -> Result<Attr, Refusal> {
-        let is_seen = |it: &Attr| ino < self.first_unseen && it.nlink > 0 && it.scratch != Scratch::Inside;
+        let is_seen = |it: &Attr| {
+            ino < self.first_unseen && it.nlink > 0 && (it.scratch != Scratch::Inside || self.is_present())
+        };
         self.state.get_at(keys::inode(ino), self.snapshot).filter(is_seen).ok_or(Refusal::NotFound)
     }
 
@@ -175,10 +177,14 @@ impl Past<'_> {
         Page { items: rows.iter().filter_map(changed).collect(), next }
     }
 
+    fn is_present(self) -> bool {
+        self.snapshot == Epoch::END
+    }
+
     fn shows_names_of(self, dir: Ino) -> Result<bool, Refusal> {
         let attr = self.attr(dir)?;
         if attr.kind == Kind::Directory {
-            Ok(attr.scratch == Scratch::Outside)
+            Ok(attr.scratch == Scratch::Outside || self.is_present())
         } else {
             Err(Refusal::NotDirectory)
         }

@@ -21,6 +21,9 @@ pub enum Error {
     /// `EIO`.
     #[error("the kernel's copy of the file can no longer be used")]
     Unusable,
+    /// `EDQUOT`.
+    #[error("a directory above it is over its quota")]
+    OverQuota,
 }
 
 impl Error {

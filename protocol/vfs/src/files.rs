@@ -1,5 +1,7 @@
 //! Requests that open, read and release files.
 
+use std::time::Duration;
+
 use larkfs_base::Rope;
 use larkfs_fs::{Attr, Handle, Name, Refusal, Revocation, Seek, SetAttr};
 use scopeguard::ScopeGuard;
@@ -18,6 +20,9 @@ impl Vfs {
         if origin.errand.is_some() {
             return Ok(OpenReply { fh: Fh::OF_ERRANDS, direct_io: false, keep_cache: true, no_flush: true });
         }
+        if flags.access != AccessMode::ReadOnly {
+            self.check_quota(vnode, Duration::ZERO).await?;
+        }
         let handle = self.client.as_user(origin.uid).open(vnode.ino(), flags.access.into()).await?;
         let fh = scopeguard::guard(self.add_handle(origin, vnode, flags, handle), |fh| self.release(fh));
         let attr = self.client.peek(vnode.ino()).await?;
@@ -33,6 +38,7 @@ impl Vfs {
         node: NewNode,
         flags: OpenFlags,
     ) -> Result<(EntryReply, OpenReply)> {
+        self.check_quota(dir, Duration::ZERO).await?;
         let (client, place) =
             (self.client_for(origin, &[dir], None).await?, Place { dir, name: Name::new(name)? });
         // Each turn of the loop means that some other machine has got its own way.

@@ -16,7 +16,7 @@
 //! | `gates`, `settling` | Timeouts of attributes; making the kernel's sizes and rights true. |
 //! | `pages`, `fills`, `padding` | Dropping pages, filling them, and hiding the zeroes in the last one. |
 //! | `loans`, `moves`, `renames` | Timeouts of names; directories that move; races with other machines' renames. |
-//! | `rights` | On whose behalf a change is made. |
+//! | `rights`, `quotas` | On whose behalf a change is made; refusing more below a directory that is over its quota. |
 //! | `recalls`, `upkeep` | What happens when a token goes, and from time to time. |
 //! | `names`, `attributes`, `listings`, `files` | The requests. |
 
@@ -40,6 +40,7 @@ mod names;
 mod notes;
 mod padding;
 mod pages;
+mod quotas;
 mod recalls;
 mod recovery;
 mod renames;

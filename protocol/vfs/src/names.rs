@@ -152,6 +152,7 @@ impl Vfs {
 
     /// `MKNOD`, `MKDIR` and `SYMLINK`.
     pub async fn make(&self, origin: Origin, dir: Vnode, name: &[u8], node: NewNode) -> Result<EntryReply> {
+        self.check_quota(dir, Duration::ZERO).await?;
         let client = self.client_for(origin, &[dir], None).await?;
         let attr = client.make(dir.ino(), name, new_inode(origin, node)).await?;
         self.new_entry(origin, &Place { dir, name: Name::new(name)? }, attr).await

@@ -18,6 +18,7 @@ use crate::lapses::Lapses;
 use crate::loans::Loans;
 use crate::moves::Moves;
 use crate::pages::Pages;
+use crate::quotas::Quotas;
 use crate::recalls::Recalls;
 use crate::recovery::Recovery;
 use crate::renames::LastLookups;
@@ -38,6 +39,7 @@ pub struct Vfs {
     pub(crate) pages: Pages,
     pub(crate) settling: Settling,
     pub(crate) loans: Loans,
+    pub(crate) quotas: Quotas,
     pub(crate) moves: Moves,
     pub(crate) last_lookups: LastLookups,
     pub(crate) executables: Executables,
@@ -67,6 +69,7 @@ impl Vfs {
             pages: Pages::new(host, kernel.clone()),
             settling: Settling::default(),
             loans: Loans::default(),
+            quotas: Quotas::new(view),
             moves: Moves::default(),
             last_lookups: LastLookups::default(),
             executables: Executables::default(),

@@ -36,6 +36,7 @@ use crate::error::{Error, Result};
 use crate::ids::{Fh, Vnode};
 use crate::kernel::SystemCall;
 use crate::pages::{FilePages, PAGE_BYTES, WHOLE_FILE};
+use crate::quotas::OPEN_FILE_GRACE;
 use crate::settling::PATIENCE;
 use crate::types::Origin;
 use crate::vfs::Vfs;
@@ -109,6 +110,7 @@ impl Vfs {
         let unanswered = scopeguard::guard((), |()| self.host.spawn(pages.sweep(aim.clone())));
         let (mut stale, mut _overwriting) = (is_cached.then(|| aim.clone()), None);
         let written = async {
+            self.check_quota(vnode, OPEN_FILE_GRACE).await?;
             let handle = self.handle_for_change(&pages, fh).await?;
             if is_cached {
                 self.allow_for_sweep(vnode, len.next_multiple_of(PAGE_BYTES)).await?;

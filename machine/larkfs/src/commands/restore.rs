@@ -11,7 +11,7 @@ use larkfs_base::Epoch;
 use larkfs_history::{Error, History, Mount, Outcome, Restore, Trail, Version};
 use larkfs_host::Class;
 use larkfs_map::time_as_text;
-use larkfs_meta::{Name, Refusal};
+use larkfs_meta::{Entry, Name, Refusal};
 use larkfs_mount::table as mount_table;
 use serde::Serialize;
 
@@ -28,6 +28,12 @@ pub struct Located {
 }
 
 impl Located {
+    pub async fn find_existing(path: &Path, json: bool) -> Result<(Located, Entry)> {
+        let missing = || format!("cannot find {}", printable(path));
+        let located = Located::find(&path.canonicalize().with_context(missing)?, json).await?;
+        located.trail.target().map(|target| (located, target)).with_context(missing)
+    }
+
     /// Symbolic links are followed, except in the last name.
     pub async fn find(path: &Path, json: bool) -> Result<Located> {
         let absolute = std::path::absolute(path).with_context(|| format!("cannot find {path:?}"))?;
@@ -92,17 +98,15 @@ pub async fn list_versions(path: &Path, json: bool) -> Result<()> {
 }
 
 pub async fn mark_as_scratch(dir: &Path, json: bool) -> Result<()> {
-    let found = dir.canonicalize().with_context(|| format!("cannot find {}", printable(dir)))?;
-    let Located { via, history, trail, .. } = Located::find(&found, json).await?;
+    let (Located { via, history, trail, .. }, found) = Located::find_existing(dir, json).await?;
     ensure!(!trail.names.is_empty(), "the root cannot be scratch: use `larkfs snapshot schedule off`");
-    // The trail ends early at a directory that is scratch already.
-    match history.mark_as_scratch(trail.entries[trail.entries.len() - 1].ino).await {
+    match history.mark_as_scratch(found.ino).await {
         Err(Error::Refused(Refusal::NotEmpty)) => {
             bail!("{} is not empty: mark a new directory, and move the files into it", printable(dir))
         }
         marked => marked.with_context(|| format!("cannot mark {}", printable(dir)))?,
     }
-    via.print(&serde_json::json!({ "scratch": found.to_string_lossy() }), |_| {
+    via.print(&serde_json::json!({ "scratch": dir.to_string_lossy() }), |_| {
         format!("nothing below {} has a history", printable(dir))
     })
 }

@@ -1,6 +1,7 @@
 //! Snapshots, changes, versions and restoring.
 
 use std::fs;
+use std::io::Write;
 use std::os::unix::fs::MetadataExt;
 use std::os::unix::process::CommandExt;
 use std::path::Path;
@@ -167,5 +168,74 @@ fn a_user_restores_only_what_they_could_have_read_and_written() {
                 "{command}: {printed}"
             );
         }
+    });
+}
+
+#[test]
+fn every_directory_has_an_unlisted_and_read_only_snapshot_directory() {
+    with_cluster(3, &["--new-mount"], |cluster| {
+        let [here, there, _] = &cluster.mounts()[..] else { unreachable!() };
+        shell(
+            here,
+            &format!("{SHOW} mkdir many; (cd many; seq 1500 | xargs touch); larkfs snapshot schedule off ."),
+        );
+        let before = listing(&here.join("show"));
+        shell(
+            here,
+            "larkfs snapshot drop --all .; larkfs snapshot take monday .; rm -r show/* many; mkdir show/shot2 new",
+        );
+        assert_eq!(listing(&there.join("show/.snapshot/monday")), before);
+        let script = "
+            ls -A show; ls show/shot2/.snapshot; ls new/.snapshot; ls .snapshot/monday/many | wc -l
+            cd show; cp shot2/.snapshot/monday/notes .snapshot/monday/sparse .; cat notes; tail -c4 sparse
+            ! touch .snapshot/monday/x; ! rm .snapshot/monday/sparse; ! tee .snapshot/monday/shot2/notes < notes > notes2";
+        let printed = shell(there, script);
+        assert!(
+            printed.starts_with("shot2\nmonday\n1500\nnotes\nend\n")
+                && printed.matches("Read-only").count() == 3,
+            "{printed}"
+        );
+        shell(there, "larkfs snapshot drop monday .; ! test -e show/.snapshot/monday/sparse");
+    });
+}
+
+#[test]
+fn a_tree_is_counted_exactly_and_refuses_more_while_it_is_over_its_quota() {
+    with_cluster(3, &["--new-mount"], |cluster| {
+        let [here, there, _] = &cluster.mounts()[..] else { unreachable!() };
+        shell(
+            here,
+            "mkdir -p job/a/b other; cd job; echo scene > a/b/scene; ln a/b/scene link; larkfs quota set . 2MB",
+        );
+        let usage = || report(&["du"], there.join("job"));
+        assert_eq!(usage(), json!({ "bytes": 6, "files": 1, "directories": 3 }));
+        shell(here, "cd job/a; seq 1100 | xargs touch");
+        assert_eq!(usage()["files"], 1101);
+
+        let mut runaway = fs::File::create(here.join("job/a/1100")).unwrap();
+        let mut accepted = 0;
+        eventually("the runaway job stopped", || match runaway.write(&[7; 1_000_000]) {
+            Ok(bytes) => runaway.sync_all().map(|()| accepted += bytes).map(|()| false).unwrap(),
+            Err(error) => error.kind() == std::io::ErrorKind::QuotaExceeded,
+        });
+        runaway.sync_all().unwrap();
+        drop(runaway);
+        assert_eq!(usage()["bytes"], accepted + 6);
+        let printed = shell(
+            there,
+            "echo fine > other/x; cd job/a/b; ! (echo lost > scene); ! touch new; ! mkdir dir; cat scene",
+        );
+        assert!(
+            printed.starts_with("scene\n") && printed.matches("quota exceeded").count() == 3,
+            "{printed}"
+        );
+        assert_eq!(
+            report(&["quota", "list"], there),
+            json!([{ "path": "/job", "limit_bytes": 2_000_000, "used_bytes": accepted + 6 }])
+        );
+
+        shell(there, "rm job/a/1100");
+        eventually("room below the quota", || fs::write(there.join("job/new"), "x").is_ok());
+        shell(there, "larkfs quota clear job; ! larkfs quota clear job");
     });
 }

@@ -10,6 +10,7 @@ mod disks;
 mod history;
 mod loss;
 mod mount_point;
+mod snapshots;
 mod upkeep;
 
 use std::ffi::OsStr;

@@ -83,7 +83,7 @@ impl Calls {
 }
 
 /// A caller with no buffer is asking how large one must be.
-fn sized(value: &[u8], room: u32) -> Result<Reply> {
+pub(super) fn sized(value: &[u8], room: u32) -> Result<Reply> {
     match room {
         0 => Ok(Reply::of(&Size { size: value.len() as u32, padding: 0 })),
         _ if value.len() <= room as usize => Ok(Reply::of(value)),

@@ -97,7 +97,7 @@ impl Calls {
     }
 }
 
-fn open_flags(flags: u32) -> OpenFlags {
+pub(super) fn open_flags(flags: u32) -> OpenFlags {
     let has = |flag| flags.cast_signed() & flag != 0;
     OpenFlags {
         access: match flags.cast_signed() & libc::O_ACCMODE {

@@ -1,9 +1,11 @@
 //! Requests that find, make, move, remove and list names.
 
-use larkfs_vfs::{Fh, Lookup, NewNode, Origin, RenameMode, Vnode};
+use larkfs_history::Browser;
+use larkfs_vfs::{DirEntry, Fh, Lookup, NewNode, Origin, RenameMode, Vnode};
 use rustix::io::Errno;
 
 use super::records::{kind_bits, new_node};
+use super::snapshots::entry_out;
 use super::{Calls, done};
 use crate::errno::Result;
 use crate::wire::abi::{
@@ -18,8 +20,10 @@ const ENTRIES_PER_REPLY_MAX: usize = 1024;
 
 impl Calls {
     pub(super) async fn lookup(&self, origin: Origin, mut request: Request) -> Result<Reply> {
-        Ok(Reply::of(&match self.vfs.lookup(origin, request.vnode(), &request.name()?).await? {
+        let (dir, name) = (request.vnode(), request.name()?);
+        Ok(Reply::of(&match self.vfs.lookup(origin, dir, &name).await? {
             Lookup::Found(entry) => entry.into(),
+            Lookup::Absent { .. } if name == Browser::NAME => entry_out(self.browser.enter(dir.ino())),
             Lookup::Absent { timeout } => EntryOut {
                 entry_valid: timeout.as_secs(),
                 entry_valid_nsec: timeout.subsec_nanos(),
@@ -29,13 +33,17 @@ impl Calls {
     }
 
     pub fn forget(&self, mut request: Request) -> Result<()> {
+        let forget = |vnode: Vnode, lookups| match Browser::owns(vnode.0) {
+            true => self.browser.forget(vnode.0, lookups),
+            false => self.vfs.forget(vnode, lookups),
+        };
         if request.header.opcode == op::FORGET {
-            self.vfs.forget(request.vnode(), request.record::<ForgetIn>()?.nlookup);
+            forget(request.vnode(), request.record::<ForgetIn>()?.nlookup);
             return Ok(());
         }
         for _ in 0..request.record::<BatchForgetIn>()?.count {
             let ForgetOne { nodeid, nlookup } = request.record()?;
-            self.vfs.forget(Vnode(nodeid), nlookup);
+            forget(Vnode(nodeid), nlookup);
         }
         Ok(())
     }
@@ -61,6 +69,9 @@ impl Calls {
 
     pub(super) async fn link(&self, origin: Origin, mut request: Request) -> Result<Reply> {
         let LinkIn { oldnodeid } = request.record()?;
+        if Browser::owns(oldnodeid) {
+            return Err(Errno::XDEV.into());
+        }
         let entry = self.vfs.link(origin, Vnode(oldnodeid), request.vnode(), &request.name()?).await?;
         Ok(Reply::of(&EntryOut::from(entry)))
     }
@@ -79,6 +90,7 @@ impl Calls {
             _ => Rename2In { newdir: request.record::<RenameIn>()?.newdir, ..Rename2In::default() },
         };
         let mode = match flags {
+            _ if Browser::owns(newdir) => Err(Errno::ROFS)?,
             0 => RenameMode::Replace,
             libc::RENAME_NOREPLACE => RenameMode::NoReplace,
             libc::RENAME_EXCHANGE => RenameMode::Exchange,
@@ -98,23 +110,27 @@ impl Calls {
 
     pub(super) async fn readdir(&self, origin: Origin, mut request: Request) -> Result<Reply> {
         let ReadIn { fh, offset, size, .. } = request.record()?;
-        let (fixed, mut reply) = (size_of::<Dirent>(), Reply::default());
-        let limit = (size as usize / (fixed + ALIGNMENT)).clamp(1, ENTRIES_PER_REPLY_MAX);
-        for listed in self.vfs.readdir(origin, Fh(fh), offset, limit).await? {
-            let (len, padded) = (listed.name.len(), listed.name.len().next_multiple_of(ALIGNMENT));
-            if reply.len() + fixed + padded > size as usize {
-                break;
-            }
-            let kind = kind_bits(listed.entry.kind) >> libc::S_IFMT.trailing_zeros();
-            reply.push(&Dirent {
-                ino: listed.entry.ino.number(),
-                off: listed.next,
-                namelen: len as u32,
-                kind,
-            });
-            reply.push(&*listed.name);
-            reply.push(&[0u8; ALIGNMENT][..padded - len]);
-        }
-        Ok(reply)
+        Ok(entries_reply(self.vfs.readdir(origin, Fh(fh), offset, entries_max(size)).await?, size))
     }
+}
+
+/// For a reply of `size` bytes.
+pub(super) fn entries_max(size: u32) -> usize {
+    (size as usize / (size_of::<Dirent>() + ALIGNMENT)).clamp(1, ENTRIES_PER_REPLY_MAX)
+}
+
+/// With as many as fit.
+pub(super) fn entries_reply(entries: impl IntoIterator<Item = DirEntry>, size: u32) -> Reply {
+    let (fixed, mut reply) = (size_of::<Dirent>(), Reply::default());
+    for listed in entries {
+        let (len, padded) = (listed.name.len(), listed.name.len().next_multiple_of(ALIGNMENT));
+        if reply.len() + fixed + padded > size as usize {
+            break;
+        }
+        let kind = kind_bits(listed.entry.kind) >> libc::S_IFMT.trailing_zeros();
+        reply.push(&Dirent { ino: listed.entry.ino.number(), off: listed.next, namelen: len as u32, kind });
+        reply.push(&*listed.name);
+        reply.push(&[0u8; ALIGNMENT][..padded - len]);
+    }
+    reply
 }

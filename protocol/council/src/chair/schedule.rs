@@ -16,6 +16,9 @@ const TIERS_MAX: usize = 8;
 const CROWDED_FREE_PERCENT: u64 = 10;
 /// With less than this, all go at once.
 const DIRE_FREE_PERCENT: u64 = 5;
+/// With less than this, so do they if metadata or a repair lacks room. With more, the cause is one machine's full disk,
+/// which must not cost everybody's history.
+const SHORTAGE_FREE_PERCENT: u64 = 25;
 /// In a small cluster, a few segments are more than those shares.
 const SLACK_BYTES: u64 = 48 * MIB as u64;
 
@@ -111,7 +114,8 @@ impl Chair {
         let slack_bytes = SLACK_BYTES.min(space.fillable_bytes() / 16);
         let is_below = |percent| free_bytes < space.fillable_bytes() / 100 * percent + slack_bytes;
         if is_below(DIRE_FREE_PERCENT)
-            || of_those_up.any(|it| it.shards_without_room > 0 || it.repair_lacks_room)
+            || is_below(SHORTAGE_FREE_PERCENT)
+                && of_those_up.any(|it| it.shards_without_room > 0 || it.repair_lacks_room)
         {
             Room::Dire
         } else if is_below(CROWDED_FREE_PERCENT) {

@@ -10,7 +10,10 @@ use futures::future::select;
 use futures::{StreamExt, stream};
 use larkfs_base::{Epoch, LeaseId};
 use larkfs_host::rpc::{Method, Request, Service};
-use larkfs_map::{Catalog, CatalogHead, Edit, Fulfilment, Order, Retention, Snapshot, View, name_after_time};
+use larkfs_map::{
+    Catalog, CatalogHead, ClusterMap, Edit, Fulfilment, Order, Quota, Retention, Snapshot, View,
+    name_after_time,
+};
 use serde::{Deserialize, Serialize};
 
 use super::{Chair, schedule};
@@ -18,6 +21,7 @@ use crate::calls::Testify;
 use crate::lease::{RENEWAL_INTERVAL, TERM, majority_of};
 use crate::ledger::Draft;
 
+const QUOTAS_MAX: usize = 4096;
 const NAME_BYTES_MAX: usize = 100;
 /// So that their answers do not overflow the chair's socket.
 const ANNOUNCEMENTS_AT_ONCE_MAX: usize = 128;
@@ -48,7 +52,7 @@ impl Chair {
     }
 
     fn edit_catalog(&self, draft: &mut Draft, order: Order) -> Result<Epoch, String> {
-        let catalog = &draft.map().catalog;
+        let ClusterMap { catalog, quotas, .. } = draft.map();
         let find = |epoch| catalog.snapshots.get(&epoch).cloned().ok_or("the snapshot has been dropped");
         match order {
             Order::Take { name, is_pinned, tag } => {
@@ -70,6 +74,17 @@ impl Chair {
             Order::Schedule(tiers) => {
                 let schedule = tiers.map(schedule::checked).transpose()?;
                 draft.edit(Edit::Catalog(CatalogHead { schedule, crowded_at: None, ..catalog.head.clone() }));
+            }
+            Order::Quota(dir, Some(_)) if quotas.len() >= QUOTAS_MAX && !quotas.contains_key(&dir) => {
+                return Err(format!("{QUOTAS_MAX} directories have quotas, which is the limit"));
+            }
+            Order::Quota(dir, limit) => draft
+                .edit(Edit::Quota(dir, limit.map(|limit_bytes| Quota { limit_bytes, exceeded_at: None }))),
+            Order::NoteUsage(dir, bytes) => {
+                let quota = *quotas.get(&dir).ok_or("the directory has no quota")?;
+                let exceeded_at =
+                    (bytes > quota.limit_bytes).then(|| quota.exceeded_at.unwrap_or(draft.next_version()));
+                draft.edit(Edit::Quota(dir, Some(Quota { exceeded_at, ..quota })));
             }
             Order::NoteBackup(epoch) => {
                 let backed_up = Some(find(epoch)?.taken);

@@ -19,7 +19,13 @@ fn order(studio: &Studio, order: Order) {
     with_history(studio, 0, async |history| history.order(order).await.unwrap());
 }
 
-fn take(studio: &Studio, index: usize) -> Epoch {
+/// No more are taken either.
+pub fn drop_all(studio: &Studio) {
+    order(studio, Order::Schedule(Some(Vec::new())));
+    order(studio, Order::Drop(studio.map(0).catalog.snapshots.keys().copied().collect()));
+}
+
+pub fn take(studio: &Studio, index: usize) -> Epoch {
     with_history(studio, index, async |history| history.take(None, true).await.unwrap())
 }
 
@@ -91,8 +97,7 @@ fn scheduled_history_makes_way_for_saves_and_pinned_history_does_not() {
     assert!(read(&studio, pinned, "scene0").unwrap() == contents("scene0", SCENE_BYTES));
 
     remove(&studio, 0, "scene119");
-    order(&studio, Order::Schedule(Some(Vec::new())));
-    order(&studio, Order::Drop(studio.map(0).catalog.snapshots.keys().copied().collect()));
+    drop_all(&studio);
     studio.run_for(seconds(20.0));
     assert_eq!(studio.status(0).used_bytes, empty_bytes);
 }

@@ -26,6 +26,11 @@ fn a_thousand_nodes_join_outlive_their_chair_and_start_again_after_a_power_cut()
     println!("{queries} queries for 400 readers");
     assert!(queries <= 400 * 4);
 
+    let taken = studio.stopwatch();
+    crate::history::take(&studio, 400);
+    println!("a snapshot took {:?}", taken());
+    assert!(taken() < seconds(1.0));
+
     let manager = studio.index_of(studio.map(0).shards[0].replicas[0].node);
     let chair = studio.index_of(studio.status(1).council_leader.unwrap());
     for (victim, name) in [(manager, "first"), (chair, "second")] {

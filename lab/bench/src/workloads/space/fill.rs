@@ -9,7 +9,7 @@ use std::{fmt, fs, thread};
 
 use serde::Serialize;
 
-use super::Gauge;
+use super::{Gauge, Meters};
 use crate::client::Client;
 use crate::crew::{Crew, alone};
 use crate::data::Content;
@@ -82,7 +82,9 @@ pub fn run(options: &Options, mounts: &[PathBuf]) -> Result<Report> {
         })
     })?;
     let mut failures = Vec::new();
-    while gauge.read()?.used_bytes > empty.used_bytes + full.used_bytes.saturating_sub(empty.used_bytes) / 50
+    let taken_bytes = |now: Meters| now.used_bytes.saturating_sub(now.history_bytes);
+    while taken_bytes(gauge.read()?)
+        > empty.used_bytes + full.used_bytes.saturating_sub(empty.used_bytes) / 50
     {
         if began.elapsed() > SPACE_WAIT_MAX {
             failures.push("the space has not come back".into());

@@ -20,6 +20,8 @@ pub struct Meters {
     nodes: u64,
     pub capacity_bytes: u64,
     pub used_bytes: u64,
+    /// The part of `used_bytes` that scheduled snapshots give up when it is needed.
+    pub history_bytes: u64,
     pub saved_bytes: u64,
     pub copied_bytes: u64,
 }
@@ -60,6 +62,7 @@ impl Gauge {
             sum.nodes += 1;
             sum.capacity_bytes += meter("store_capacity_bytes");
             sum.used_bytes += meter("store_used_bytes");
+            sum.history_bytes += meter("manager_scheduled_history_bytes");
             sum.saved_bytes += meter("log_saved_bytes");
             sum.copied_bytes += meter("log_copied_bytes");
         }

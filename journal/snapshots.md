@@ -1,0 +1,52 @@
+# Snapshots
+
+## The problem
+larkfs survived dead machines, but not `rm -rf`, a scene saved over, or a runaway job. A consistent backup meant stopping every node. Stored bytes never change,
+so history should cost only the keeping of pointers. The hard parts are one cut through thousands of shards that no save waits for, and lifetimes for extents that the cleaner moves.
+
+## The cut
+| Option | Verdict |
+|---|---|
+| Freeze every shard, and have each commit a marker. | Not built. It stalls saves, and wakes 4,000 shards a minute on 1,000 nodes. One shard without a manager would hold up all. |
+| Wall-clock times on every change. | Not built. No promise here rests on clocks that agree. |
+| **An epoch in every message.** | Chosen. A snapshot is one commit of the council. Each draft takes the highest epoch that its node has heard of, so no effect gets ahead of its cause. |
+
+The design had the command wait one lease term, so that every node has heard. That is now only the fallback: the chair hails each holder of a lease, and returns when all have answered.
+Scheduled snapshots wait for nobody, since nobody waits for them. An epoch is the version of the map that began it, so epochs leap with versions when a council is founded anew.
+
+A transaction commits only in the epoch of its intents, and otherwise starts again. Changes of different names share their directory's inode, so one from a later epoch waits for an earlier intent on that directory.
+A shard makes a snapshot final only when somebody first reads it: one commit, and a wait for the older intents.
+
+## Old records
+The design gave every record a date of birth. That changes five stored types, and it says nothing of what was *created* between two snapshots, so `changes` would have to list every changed directory twice.
+
+Inodes and names have an **undo log** instead, which `Draft::finish` derives from the writes. No change had to learn of snapshots. Its cost would be a tombstone for every new record, but the shard's next inode number
+is in the log too, and nothing is filed for an inode that is younger than the snapshot. So unpacking a new tree files one name. A temporary name that comes and goes within an epoch takes its tombstone with it.
+
+Extents do have dates, because they are cut and moved. An undo log of byte ranges would have one layer for each snapshot to read through and to merge. A retired extent keeps the one pointer to its bytes, so the cleaner, repair
+and the fences did not change by a line. Writes that are left pending are merged in the epoch of their commit. A file must not be reaped before that, or a snapshot would see what they hid.
+
+## Restoring without copying
+The design could revive only a file's newest version, since each byte has one pointer and each pointer one lifetime. Giving an extent a *list* of lifetimes lifts that: any version of a deleted file comes back, under its old number.
+It is first exhumed as an orphan, so the existing reaper undoes whatever a crash leaves, and then named by an ordinary transaction, 64 files at a time.
+
+Directories are made anew, in their old shards. Linux marks a removed directory as dead for as long as a program is in it, and a shell often is.
+A file that lives on with other contents is copied through the mount: swapping its extents would have to recall writers and pages, which the mount does already.
+
+## Trimming
+The design had each shard record how far it had trimmed, which is a commit in every idle shard for every drop. A manager keeps that in memory instead, and reads the shard's index of old records once at the start of its term.
+The price is that read after each failover. It has not been measured on a shard with a long history.
+
+The design also had a new manager wait until its catalog was as new as its predecessor's. If the council has gone back in time, that may never happen, or may bring a half-trimmed snapshot back.
+So a shard stores the list of snapshots that it still has everything for, with its first change after the catalog has changed.
+
+## Room
+A rule such as "history may take half of the free space" drops the history just when it is wanted: deleting a show of 50% from disks that are 80% full breaks it at once. So only the disks' fill counts.
+From 90% the chair drops 1, 2, 4 and more snapshots, two seconds apart, and from 95% all. The cleaner is pressed only from 97%. Saves count scheduled history as garbage, and so wait for it rather than fail.
+
+## `.snapshot`
+It shares nothing with the rest of the mount, since nothing in it changes. A snapshot and an inode number do not fit in one node id of 64 bits, so the node keeps a table, and files that are open there go stale at a restart.
+
+## How it is checked
+The checker's other workloads race on shared files, so what a snapshot should hold of them is a search. Each writer of `check/snapshots` instead changes a tree of its own by atomic steps, so the tree in a snapshot names the step at which it was cut.
+A shard's own test compares snapshots with copies through 12,000 random steps, and requires the bytes held to be exactly those that some snapshot sees.
