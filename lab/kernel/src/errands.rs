@@ -10,13 +10,15 @@ use futures::channel::oneshot;
 use larkfs_base::Instant;
 use larkfs_fs::{Attr, Caller, Capability, Name};
 use larkfs_vfs::{
-    Abilities, AttrChange, ErrandId, Fh, Finished, Kernel, KernelCopy, Origin, Protections, SystemCall, Vnode,
+    Abilities, AttrChange, ErrandId, Fh, Finished, Kernel, KernelCopy, Origin, Protections, RenameMode,
+    SystemCall, Vnode,
 };
 
 use crate::inodes::Inode;
 use crate::linux::{Linux, Thread};
 use crate::names::Trust;
 use crate::pages::PAGE_BYTES;
+use crate::programs::rename;
 
 const WAKING_TIME: Duration = Duration::from_micros(20);
 
@@ -150,6 +152,20 @@ impl Kernel for Linux {
         let path = path.to_vec();
         self.run_on(errand, dir, async move |thread, dir| {
             thread.walk(dir, &path, Trust::Timeouts).await.is_ok()
+        })
+    }
+
+    fn rename(
+        &self,
+        errand: ErrandId,
+        (dir, name): (Vnode, Name),
+        (new_dir, new_name): (Vnode, Name),
+    ) -> Finished {
+        self.run_on(errand, dir, async move |thread, dir| {
+            if let Some(new_dir) = thread.linux.open_by_handle(new_dir) {
+                _ = rename(thread, (dir, name), (new_dir, new_name), RenameMode::Replace, Trust::Timeouts)
+                    .await;
+            }
         })
     }
 

@@ -224,68 +224,17 @@ impl Program {
             });
             removed.await.inspect_err(|&error| drop_if_doubtful(&dentry, error))?;
             dir.valid_until.take();
-            self.note_removed(&dentry);
+            note_removed(thread, &dentry);
             Ok(())
         })
         .await
-    }
-
-    fn note_removed(&self, dentry: &Rc<Dentry>) {
-        dentry.unhash();
-        let Some(inode) = &dentry.inode else { return };
-        self.linux.void_answers(inode);
-        inode.attr.update(|attr| Attr { nlink: attr.nlink.saturating_sub(1), ..attr });
-        inode.is_partly_expired.set(true);
-        inode.names.is_dead.set(inode.is_directory());
     }
 
     pub async fn rename(&self, from: &str, to: &str, mode: RenameMode) -> Result<()> {
         self.call(SystemCall::Rename, async |thread, trust| {
             let (dir, name) = self.parent(thread, from, trust).await?;
             let (new_dir, new_name) = self.parent(thread, to, trust).await?;
-            let is_within = |below: &Rc<Inode>, above| below.ancestry().any(|it| Rc::ptr_eq(&it, above));
-            let mut locks = Vec::new();
-            let (first, second) = if is_within(&dir, &new_dir) { (&new_dir, &dir) } else { (&dir, &new_dir) };
-            if !Rc::ptr_eq(first, second) {
-                locks.extend([self.linux.rename_lock.exclusive().await, first.lock.exclusive().await]);
-            }
-            locks.push(second.lock.exclusive().await);
-
-            let source = thread.find_locked(&dir, &name, trust).await?;
-            let moved = source.found()?;
-            let trust = if self.linux.settings.is_recent { Trust::Nothing } else { trust };
-            let target = thread.find_locked(&new_dir, &new_name, trust).await?;
-            match (&target.inode, mode) {
-                (Some(_), RenameMode::NoReplace) => return Err(Refusal::Exists.into()),
-                (None, RenameMode::Exchange) => return Err(NOT_FOUND),
-                _ if is_within(&new_dir, &moved) => return Err(Refusal::Invalid.into()),
-                (Some(victim), _) if is_within(&dir, victim) => return Err(Refusal::NotEmpty.into()),
-                (Some(victim), _) if Rc::ptr_eq(victim, &moved) => return Ok(()),
-                (Some(victim), RenameMode::Replace) => {
-                    check_removal(thread, &new_dir, victim, moved.is_directory()).await?
-                }
-                _ => thread.check_access(&new_dir, WRITE | SEARCH).await?,
-            }
-            thread.check_access(&dir, WRITE | SEARCH).await?;
-            let mut inodes = Vec::from_iter(target.inode.iter().chain([&moved]));
-            inodes.sort_by_key(|inode| inode.vnode);
-            for inode in inodes {
-                locks.push(inode.lock.exclusive().await);
-            }
-
-            let (old, new) = ((dir.vnode, name.as_bytes()), (new_dir.vnode, new_name.as_bytes()));
-            let renamed = thread.ask(async |vfs, origin| vfs.rename(origin, old, new, mode).await).await;
-            renamed.inspect_err(|&error| {
-                [&source, &target].into_iter().for_each(|it| drop_if_doubtful(it, error))
-            })?;
-            [&dir, &new_dir].iter().for_each(|dir| dir.valid_until.set(Instant::default()));
-            moved.is_partly_expired.set(true);
-            match mode {
-                RenameMode::Exchange => target.move_to(&dir, &name),
-                _ => self.note_removed(&target),
-            }
-            source.move_to(&new_dir, &new_name);
-            Ok(())
+            rename(thread, (dir, name), (new_dir, new_name), mode, trust).await
         })
         .await
     }
@@ -347,4 +296,64 @@ fn drop_if_doubtful(dentry: &Rc<Dentry>, error: Error) {
         dentry.valid_until.set(Instant::default());
         dentry.unhash();
     }
+}
+
+fn note_removed(thread: &Thread, dentry: &Rc<Dentry>) {
+    dentry.unhash();
+    let Some(inode) = &dentry.inode else { return };
+    thread.linux.void_answers(inode);
+    inode.attr.update(|attr| Attr { nlink: attr.nlink.saturating_sub(1), ..attr });
+    inode.is_partly_expired.set(true);
+    inode.names.is_dead.set(inode.is_directory());
+}
+
+pub(crate) async fn rename(
+    thread: &Thread,
+    (dir, name): (Rc<Inode>, Name),
+    (new_dir, new_name): (Rc<Inode>, Name),
+    mode: RenameMode,
+    trust: Trust,
+) -> Result<()> {
+    let is_within = |below: &Rc<Inode>, above| below.ancestry().any(|it| Rc::ptr_eq(&it, above));
+    let mut locks = Vec::new();
+    let (first, second) = if is_within(&dir, &new_dir) { (&new_dir, &dir) } else { (&dir, &new_dir) };
+    if !Rc::ptr_eq(first, second) {
+        locks.extend([thread.linux.rename_lock.exclusive().await, first.lock.exclusive().await]);
+    }
+    locks.push(second.lock.exclusive().await);
+
+    let source = thread.find_locked(&dir, &name, trust).await?;
+    let moved = source.found()?;
+    let trust = if thread.linux.settings.is_recent { Trust::Nothing } else { trust };
+    let target = thread.find_locked(&new_dir, &new_name, trust).await?;
+    match (&target.inode, mode) {
+        (Some(_), RenameMode::NoReplace) => return Err(Refusal::Exists.into()),
+        (None, RenameMode::Exchange) => return Err(NOT_FOUND),
+        _ if is_within(&new_dir, &moved) => return Err(Refusal::Invalid.into()),
+        (Some(victim), _) if is_within(&dir, victim) => return Err(Refusal::NotEmpty.into()),
+        (Some(victim), _) if Rc::ptr_eq(victim, &moved) => return Ok(()),
+        (Some(victim), RenameMode::Replace) => {
+            check_removal(thread, &new_dir, victim, moved.is_directory()).await?
+        }
+        _ => thread.check_access(&new_dir, WRITE | SEARCH).await?,
+    }
+    thread.check_access(&dir, WRITE | SEARCH).await?;
+    let mut inodes = Vec::from_iter(target.inode.iter().chain([&moved]));
+    inodes.sort_by_key(|inode| inode.vnode);
+    for inode in inodes {
+        locks.push(inode.lock.exclusive().await);
+    }
+
+    let (old, new) = ((dir.vnode, name.as_bytes()), (new_dir.vnode, new_name.as_bytes()));
+    let renamed = thread.ask(async |vfs, origin| vfs.rename(origin, old, new, mode).await).await;
+    renamed
+        .inspect_err(|&error| [&source, &target].into_iter().for_each(|it| drop_if_doubtful(it, error)))?;
+    [&dir, &new_dir].iter().for_each(|dir| dir.valid_until.set(Instant::default()));
+    moved.is_partly_expired.set(true);
+    match mode {
+        RenameMode::Exchange => target.move_to(&dir, &name),
+        _ => note_removed(thread, &target),
+    }
+    source.move_to(&new_dir, &new_name);
+    Ok(())
 }

@@ -133,6 +133,10 @@ impl Kernel for Linux {
             .run(ErrandId::OTHER, |_| _ = caches::open(Vnode::ROOT, OFlags::PATH).map(rustix::fs::fstatfs))
     }
 
+    fn rename(&self, errand: ErrandId, from: (Vnode, Name), to: (Vnode, Name)) -> Finished {
+        self.errands.run(errand, move |_| drop(caches::rename(from, to)))
+    }
+
     fn hurry(&self, threads: Vec<u32>) -> Finished {
         self.errands.run(ErrandId::OTHER, move |_| threads.into_iter().for_each(callers::hurry))
     }

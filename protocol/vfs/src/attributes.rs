@@ -40,14 +40,22 @@ impl Vfs {
                 attr = Box::pin(self.with_times_for(origin, attr)).await?;
             }
             self.follow_if_moved(vnode, &attr);
+            // If its `RENAME` failed so, the kernel would drop the old name, and `getcwd` would fail there.
+            if attr.nlink == 0 && self.is_renaming_into(origin, vnode).await {
+                return Err(Refusal::NotFound.into());
+            }
         }
         if !self.is_ready(vnode, &attr) {
             // Boxed, so that the commonest request needs only a small task.
             attr = Box::pin(self.make_ready(vnode, attr, fh)).await?;
         }
+        if attr.kind == Kind::Directory && self.is_stranded(&attr) {
+            return Err(Error::STALE);
+        }
         let is_current = self.vnodes.with(vnode, |known| known.role == Role::Current);
         let may_keep = self.show(vnode, &attr)
             && is_current
+            && (attr.nlink > 0 || attr.kind != Kind::Directory)
             && self.is_ready(vnode, &attr)
             && self.client.is_exact(&attr);
         Ok(AttrReply { attr, timeout: if may_keep { self.gates.open(vnode) } else { Duration::ZERO } })
@@ -83,7 +91,7 @@ impl Vfs {
         let Some(pages) = fh.and_then(|_| self.pages.of(vnode)) else {
             self.settle(vnode, &attr).await;
             // The caller may have a lock that the move needs.
-            let _ = self.host.timeout(PATIENCE, self.moves.followed(vnode)).await;
+            let _ = self.host.timeout(PATIENCE, self.moves.followed_unless_awaited(vnode)).await;
             self.loans.revoked_in(vnode).await;
             return Ok(attr);
         };
@@ -111,6 +119,7 @@ impl Vfs {
         match self.errands.of(origin) {
             None => {}
             Some(Errand::ShowTimes) => return self.present_times(origin, vnode),
+            Some(Errand::ShowRights(attr)) => return self.present_rights(origin, vnode, *attr),
             Some(_) => return Err(Error::TryAgain),
         }
         let set = self.change_of(origin, vnode, change).await?;

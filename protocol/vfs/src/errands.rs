@@ -7,6 +7,7 @@ use larkfs_fs::Attr;
 
 use crate::ids::{ErrandId, Vnode};
 use crate::types::Origin;
+use crate::vnodes::Place;
 
 #[derive(Debug, Clone)]
 pub(crate) enum Errand {
@@ -14,10 +15,14 @@ pub(crate) enum Errand {
     Refresh(Vnode, Box<Attr>),
     /// Its `SETATTR` is to be answered with the present times.
     ShowTimes,
+    /// Or with these rights.
+    ShowRights(Box<Attr>),
     /// Its `LOOKUP` of this vnode is to be given a timeout.
     Lend(Vnode),
     /// Its `LOOKUP`s are to be answered truly, so that the kernel moves a directory.
     Follow,
+    /// Its `rename` is to find this directory at this place, where the kernel has it, and to succeed.
+    Move(Box<(Attr, Place)>),
     /// No answer to it may change anything. An errand that has been given up is of this kind too.
     Other,
 }

@@ -3,12 +3,14 @@
 //! A fill is answered only under the file's Map token, before the deadline, and when the kernel has the true size. With too
 //! large a size it would take the padding of a short answer for data.
 
+use std::ops::Range;
+
 use larkfs_base::Rope;
 use larkfs_fs::Handle;
 
 use crate::error::{Error, Result};
 use crate::ids::Vnode;
-use crate::pages::{PAGE_BYTES, STUCK_AFTER};
+use crate::pages::{FilePages, PAGE_BYTES, STUCK_AFTER};
 use crate::settling::PATIENCE;
 use crate::vfs::Vfs;
 use crate::vnodes::{Contents, Role};
@@ -63,9 +65,7 @@ impl Vfs {
                     continue;
                 }
             }
-            // A reader that waits for a later page would hold the padded one for as long.
-            let is_last = || !pages.has_request_from(asked.end) || bytes.is_empty();
-            if end < asked.end && !(is_last() && self.has_shrunk(vnode).await) {
+            if end < asked.end && !self.may_pad(&pages, &asked, end).await {
                 self.host.sleep(STUCK_AFTER / 10).await;
                 continue;
             }
@@ -83,5 +83,13 @@ impl Vfs {
             }
             times_overtaken += 1;
         }
+    }
+
+    async fn may_pad(&self, pages: &FilePages, asked: &Range<u64>, end: u64) -> bool {
+        self.has_shrunk(pages.vnode()).await
+            && *self.kernel_sizes(pages.vnode()).end() <= end
+            && pages.padding.is_allowed()
+            // A reader that waits for a later page would hold the padded one for as long.
+            && (end == asked.start || !pages.has_request_from(asked.end))
     }
 }

@@ -105,6 +105,9 @@ pub trait Kernel {
     /// Returns whether the last name was found.
     fn walk(&self, errand: ErrandId, dir: Vnode, path: &[Name]) -> Finished<bool>;
 
+    /// `renameat`. It waits for the locks of both directories, and then sends a `LOOKUP` for each name, and a `RENAME`.
+    fn rename(&self, errand: ErrandId, from: (Vnode, Name), to: (Vnode, Name)) -> Finished;
+
     /// Opens the file, for `fsync`. That waits for the inode's lock and for every write-back, and then sends an `FSYNC`. It
     /// keeps the lock until that is answered.
     fn fsync(&self, vnode: Vnode) -> Finished;

@@ -15,7 +15,7 @@
 //! | `vnodes`, `errands` | What the kernel has been told, and what the node's own calls on the mount are for. |
 //! | `gates`, `settling` | Timeouts of attributes; making the kernel's sizes and rights true. |
 //! | `pages`, `fills`, `padding` | Dropping pages, filling them, and hiding the zeroes in the last one. |
-//! | `loans`, `moves`, `renames` | Timeouts of names; directories that move; races with other machines' renames. |
+//! | `loans`, `moves`, `renames`, `unlinks` | Timeouts of names; directories that move; races with other machines' changes of names. |
 //! | `rights`, `quotas` | On whose behalf a change is made; refusing more below a directory that is over its quota. |
 //! | `recalls`, `upkeep` | What happens when a token goes, and from time to time. |
 //! | `names`, `attributes`, `listings`, `files` | The requests. |
@@ -49,6 +49,7 @@ mod rights;
 mod settling;
 mod slow_files;
 mod types;
+mod unlinks;
 mod upkeep;
 mod vfs;
 mod vnodes;

@@ -1,12 +1,13 @@
 //! Following the directories that other machines move.
 //!
 //! `..` and `getcwd` go by the one name that the kernel has for a directory, and send no lookup. The kernel moves a
-//! directory when a lookup finds it under another name, so an errand makes that lookup.
+//! directory when a lookup finds it under another name, so an errand makes that lookup. It only tries the
+//! locks for that. If they are busy, an errand repeats the `rename`, which waits its turn.
 //!
 //! A manager announces each move before the `rename` returns. A move that this node has missed shows in the directory's
 //! attributes, and those of the latest directories are looked at after each new lease.
 
-use std::cell::RefCell;
+use std::cell::{Cell, RefCell};
 use std::collections::BTreeMap;
 use std::rc::Rc;
 use std::time::Duration;
@@ -14,20 +15,23 @@ use std::time::Duration;
 use futures::{StreamExt, stream};
 use larkfs_base::Ino;
 use larkfs_fs::{Attr, Kind, Name};
-use larkfs_host::Signal;
+use larkfs_host::{Host, Signal};
 
 use crate::errands::Errand;
-use crate::ids::Vnode;
+use crate::ids::{ErrandId, Vnode};
 use crate::pages::STUCK_AFTER;
 use crate::vfs::Vfs;
 use crate::vnodes::{Place, Role};
 
 /// Linux does not say which directories programs are in, so this many of those that were used last are watched.
 const WATCHED_MAX: usize = 4096;
+/// Nor which files they hold with `O_PATH`.
+const WATCHED_FILES_MAX: usize = 256;
 const LOOKS_AT_ONCE: usize = 32;
 /// The kernel only tries the locks that a move needs. The pauses between tries double, to about a minute in all.
 const TRIES_MAX: u32 = 16;
 const FIRST_PAUSE: Duration = Duration::from_millis(1);
+const STANDOFF_TIME: Duration = Duration::from_millis(100);
 const PATH_NAMES_MAX: usize = 2048;
 const NAMES_PER_STEP: usize = 1024;
 
@@ -35,6 +39,10 @@ const NAMES_PER_STEP: usize = 1024;
 pub(crate) struct Moves {
     /// The directories that are being followed, and whether each may have moved again meanwhile.
     followed: RefCell<BTreeMap<Vnode, bool>>,
+    /// Those whose movers have yet to be answered.
+    awaited: RefCell<Vec<Vnode>>,
+    /// The directory that this node is itself moving to another parent.
+    own: Cell<Option<Vnode>>,
     ended: Signal,
 }
 
@@ -43,8 +51,26 @@ impl Moves {
         self.followed.borrow().contains_key(&dir)
     }
 
-    pub async fn followed(&self, dir: Vnode) {
-        self.ended.wait_until(|| !self.is_following(dir)).await
+    /// Lasts for one `rename` between two directories. The kernel makes no other such move meanwhile.
+    pub fn begin_own(&self, dir: Vnode) -> impl Drop {
+        self.own.set(Some(dir));
+        scopeguard::guard((), |()| self.own.set(None))
+    }
+
+    /// For the mover. It does not wait long behind a move by this node, which may be waiting for its node in the same way.
+    pub async fn followed(&self, host: &Host, dir: Vnode) {
+        self.awaited.borrow_mut().push(dir);
+        scopeguard::defer!(self.awaited.borrow_mut().retain(|&it| it != dir));
+        self.ended.notify();
+        let mut own = self.own.get();
+        while host.timeout(STANDOFF_TIME, self.ended.wait_until(|| !self.is_following(dir))).await.is_err()
+            && std::mem::replace(&mut own, self.own.get()).is_none_or(|it| own != Some(it))
+        {}
+    }
+
+    /// For a program here, which may have a lock that the move needs.
+    pub async fn followed_unless_awaited(&self, dir: Vnode) {
+        self.ended.wait_until(|| !self.is_following(dir) || self.awaited.borrow().contains(&dir)).await
     }
 }
 
@@ -91,9 +117,8 @@ impl Vfs {
         let (errand, _given_up) = self.errands.begin(Errand::Follow);
         while self.moves.followed.borrow_mut().insert(dir, false) == Some(true) {
             for tries in (0..TRIES_MAX).take_while(|_| self.kernel.expire(dir)) {
-                if let Some((from, path, exists)) = self.route(dir, hint.as_ref()).await
-                    && (self.kernel.walk(errand, from, &path).await || !exists)
-                {
+                if self.try_to_follow(errand, dir, hint.as_ref()).await == Some(true) {
+                    self.vnodes.get(dir, |known| known.moved_from = None);
                     break;
                 }
                 self.host.sleep(self.host.jitter(FIRST_PAUSE * (1 << tries))).await;
@@ -103,16 +128,63 @@ impl Vfs {
         self.moves.ended.notify();
     }
 
-    /// The path to a directory from the nearest one above it that the kernel has in the right place, and whether it
-    /// exists. The path to one that has been removed is its old name, whose lookup makes the kernel drop that.
-    async fn route(&self, dir: Vnode, hint: Option<&Name>) -> Option<(Vnode, Vec<Name>, bool)> {
-        let place_of =
-            |ino| self.vnodes.get(self.vnodes.current(ino)?, |known| known.place().cloned()).flatten();
-        let Some(mut attr) = self.client.peek(dir.ino()).await.ok().filter(|attr| attr.nlink > 0) else {
+    async fn try_to_follow(&self, errand: ErrandId, dir: Vnode, hint: Option<&Name>) -> Option<bool> {
+        let attr = self.client.peek(dir.ino()).await.ok();
+        let Some(attr) = attr.filter(|attr| attr.nlink > 0) else {
             return Some(
-                place_of(dir.ino()).map_or((dir, Vec::new(), false), |it| (it.dir, vec![it.name], false)),
+                self.follow_removal(errand, dir, attr).await.is_some() || self.place_of(dir.ino()).is_none(),
             );
         };
+        let (from, path) = self.route(attr, hint).await?;
+        if self.kernel.walk(errand, from, &path).await {
+            return Some(true);
+        }
+        let old = self.vnodes.get(dir, |known| known.moved_from.clone())??;
+        self.repeat_rename(attr, *old, Place { dir: Vnode::new(attr.parent, 0), name: path.last()?.clone() })
+            .await;
+        Some(self.kernel.walk(errand, from, &path).await)
+    }
+
+    /// A lookup of its name makes the kernel drop that. It keeps its last parent, which this node may never have heard of.
+    async fn follow_removal(&self, errand: ErrandId, dir: Vnode, attr: Option<Attr>) -> Option<()> {
+        let mut place = self.place_of(dir.ino())?;
+        if let Some(attr) = attr.filter(|attr| attr.parent != place.dir.ino())
+            && let Ok(parent @ Attr { nlink: 1.., .. }) = self.client.peek(attr.parent).await
+        {
+            if parent.ino != Ino::ROOT {
+                let (from, path) = self.route(parent, None).await?;
+                self.kernel.walk(errand, from, &path).await;
+            }
+            let name = Name::new(format!(".removed-{}", attr.ino).as_bytes()).ok()?;
+            let old = std::mem::replace(&mut place, Place { dir: Vnode::new(parent.ino, 0), name });
+            self.repeat_rename(attr, old, place.clone()).await;
+            self.vnodes.set_place(dir, Some(place.clone()));
+        }
+        self.kernel.walk(errand, place.dir, &[place.name]).await;
+        Some(())
+    }
+
+    async fn repeat_rename(&self, attr: Attr, from: Place, to: Place) {
+        // The kernel would take a directory that it found under the new name for removed.
+        self.loans.revoked_in(to.dir).await;
+        if from != to {
+            let (errand, _given_up) = self.errands.begin(Errand::Move(Box::new((attr, from.clone()))));
+            self.kernel.rename(errand, (from.dir, from.name), (to.dir, to.name)).await;
+        }
+    }
+
+    fn place_of(&self, ino: Ino) -> Option<Place> {
+        self.vnodes.get(self.vnodes.current(ino)?, |known| known.place().cloned())?
+    }
+
+    /// Whether `..` would lead from this removed directory to another than its last parent.
+    pub(crate) fn is_stranded(&self, dir: &Attr) -> bool {
+        dir.nlink == 0 && self.place_of(dir.ino).is_some_and(|place| place.dir.ino() != dir.parent)
+    }
+
+    /// The path to a directory from the nearest one above it that the kernel has in the right place.
+    async fn route(&self, mut attr: Attr, hint: Option<&Name>) -> Option<(Vnode, Vec<Name>)> {
+        let (dir, place_of) = (attr.ino, |ino| self.place_of(ino));
         // Each step has a directory, its parent, and whether the kernel has it there.
         let mut steps = vec![(attr.ino, attr.parent, false)];
         while attr.parent != Ino::ROOT && steps.len() < PATH_NAMES_MAX {
@@ -126,10 +198,10 @@ impl Vfs {
         steps.truncate(steps.iter().rposition(|&(.., is_in_place)| !is_in_place)? + 1);
         let mut path = Vec::new();
         for &(ino, parent, _) in steps.iter().rev() {
-            let guesses = [hint.filter(|_| ino == dir.ino()).cloned(), place_of(ino).map(|it| it.name)];
+            let guesses = [hint.filter(|_| ino == dir).cloned(), place_of(ino).map(|it| it.name)];
             path.push(self.name_in(parent, ino, guesses).await?);
         }
-        Some((Vnode::new(steps.last()?.1, 0), path, true))
+        Some((Vnode::new(steps.last()?.1, 0), path))
     }
 
     async fn name_in(&self, parent: Ino, ino: Ino, guesses: [Option<Name>; 2]) -> Option<Name> {
@@ -151,20 +223,23 @@ impl Vfs {
         }
     }
 
-    /// Finds the moves that were made while this node had no lease.
+    /// Finds the moves that were made while this node had no lease, and the changes of owner.
     pub(crate) async fn find_missed_moves(&self) {
-        let look = async |dir: Vnode| match self.client.peek(dir.ino()).await {
-            Ok(attr) => self.follow_if_moved(dir, &attr),
-            Err(_) => self.follow(dir, None),
+        let look = async |vnode: Vnode| {
+            match self.client.peek(vnode.ino()).await {
+                _ if !self.is_directory(vnode) => {}
+                Ok(attr) => self.follow_if_moved(vnode, &attr),
+                Err(_) => self.follow(vnode, None),
+            }
+            self.settle_unasked(vnode).await
         };
-        stream::iter(self.vnodes.recent_directories(WATCHED_MAX))
-            .for_each_concurrent(LOOKS_AT_ONCE, look)
-            .await;
+        let watched = [self.vnodes.recent(true, WATCHED_MAX), self.vnodes.recent(false, WATCHED_FILES_MAX)];
+        stream::iter(watched.concat()).for_each_concurrent(LOOKS_AT_ONCE, look).await;
     }
 
     /// A manager announces moves only to nodes that have lately looked up some directory in its shard.
     pub(crate) async fn keep_moves_announced(&self) {
-        let dirs = self.vnodes.recent_directories(WATCHED_MAX).into_iter();
+        let dirs = self.vnodes.recent(true, WATCHED_MAX).into_iter();
         let places = dirs.filter_map(|dir| self.vnodes.get(dir, |known| known.place().cloned()).flatten());
         let by_shard = BTreeMap::from_iter(places.map(|place| (place.dir.ino().shard(), place)));
         let look = async |place: Place| _ = self.client.lookup(place.dir.ino(), place.name.as_bytes()).await;

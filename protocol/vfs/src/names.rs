@@ -3,7 +3,7 @@
 use std::time::Duration;
 
 use larkfs_base::Bytes;
-use larkfs_fs::{Attr, Caller, Kind, Name, NewInode, Unlinked};
+use larkfs_fs::{Attr, Caller, Kind, Name, NewInode};
 use scopeguard::ScopeGuard;
 
 use crate::errands::Errand;
@@ -19,6 +19,7 @@ impl Vfs {
         let place = Place { dir, name: Name::new(name)? };
         match self.errands.of(origin) {
             None | Some(Errand::Follow) => {}
+            Some(Errand::Move(moved)) => return Ok(self.find_for_move(&place, *moved)),
             Some(errand) => return Box::pin(self.confirm(errand, &place)).await.map(Lookup::Found),
         }
         let Some((attr, role)) = self.find(origin, &place).await? else {
@@ -88,6 +89,9 @@ impl Vfs {
             known.names_version = attr.names_version;
             known.has_other_names |= earlier.as_ref().is_some_and(|earlier| earlier != place);
             known.has_other_names &= !is_directory;
+            if is_directory && known.moved_from.is_none() {
+                known.moved_from = earlier.clone().filter(|it| it != place).map(Box::new);
+            }
         });
         if is_directory {
             self.lapses.note_named(vnode, true);
@@ -105,6 +109,15 @@ impl Vfs {
             self.vnodes.vacate(place).filter(|&it| Some(it) != by && origin.errand.is_none())
         {
             self.follow_soon(former);
+        }
+    }
+
+    fn find_for_move(&self, sought: &Place, (attr, place): (Attr, Place)) -> Lookup {
+        match self.vnodes.current(attr.ino).filter(|&it| *sought == place && self.kernel.expire(it)) {
+            Some(vnode) => {
+                Lookup::Found(entry(self.vnodes.give(&attr, Role::Current).unwrap_or(vnode), attr))
+            }
+            None => Lookup::Absent { timeout: Duration::ZERO },
         }
     }
 
@@ -191,8 +204,10 @@ impl Vfs {
     pub async fn unlink(&self, origin: Origin, dir: Vnode, name: &[u8]) -> Result<()> {
         let place = Place { dir, name: Name::new(name)? };
         let found = self.found_by(origin, &place);
+        let unlinking = self.begin_unlink(found);
         let unlinked = self.client_for(origin, &[dir], None).await?.unlink(dir.ino(), name).await?;
-        self.note_unlinked(&place, found, unlinked);
+        self.end_unlink(unlinking, unlinked).await;
+        self.vnodes.vacate(&place);
         Ok(())
     }
 
@@ -212,7 +227,9 @@ impl Vfs {
         (new_dir, new_name): (Vnode, &[u8]),
         mode: RenameMode,
     ) -> Result<()> {
-        if mode == RenameMode::Exchange {
+        if let Some(Errand::Move(_)) = self.errands.of(origin) {
+            return Ok(());
+        } else if mode == RenameMode::Exchange {
             return Err(larkfs_fs::Refusal::Invalid.into());
         }
         let (from, to) =
@@ -225,13 +242,22 @@ impl Vfs {
             }
         };
         let (replace, victim) = (mode == RenameMode::Replace, self.victim(found[1]));
+        if self.client.cached_attr(new_dir.ino()).is_some_and(|it| it.nlink == 0) {
+            // The old name was lent. The kernel now looks it up, and the call fails where that drops no name.
+            return Err(Error::STALE);
+        }
+        let _moving =
+            found[0].filter(|&it| dir != new_dir && self.is_directory(it)).map(|it| self.moves.begin_own(it));
+        let unlinking = self.begin_unlink(found[1]);
         let replaced = client.rename(dir.ino(), name, new_dir.ino(), new_name, replace, victim).await?;
+        self.end_unlink(unlinking, replaced).await;
         // The kernel would carry a timeout along to the new name.
         self.loans.revoked_in(dir).await;
-        let [moved, target] = ScopeGuard::into_inner(found);
-        self.note_unlinked(&to, target, replaced);
+        let [moved, _] = ScopeGuard::into_inner(found);
+        self.vnodes.vacate(&to);
         if let Some(moved) = moved {
             self.vnodes.set_place(moved, Some(to));
+            self.vnodes.get(moved, |known| known.moved_from = None);
             if moved.alias() != 0 || new_dir.alias() != 0 {
                 self.follow_soon(Vnode::new(moved.ino(), 0));
             }
@@ -247,16 +273,6 @@ impl Vfs {
         scopeguard::guard(found, |found| {
             found.into_iter().flatten().for_each(|vnode| self.follow_soon(vnode))
         })
-    }
-
-    /// The kernel counts down the links of the vnode that it has found, though the name may since have led elsewhere.
-    fn note_unlinked(&self, place: &Place, found: Option<Vnode>, unlinked: Option<Unlinked>) {
-        self.vnodes.vacate(place);
-        if let Some(found) =
-            found.filter(|&it| Some(it.ino()) != unlinked.map(|it| it.ino) && !self.is_directory(it))
-        {
-            self.settle_after_lock(found);
-        }
     }
 }
 

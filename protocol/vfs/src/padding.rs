@@ -22,6 +22,7 @@ use crate::pages::PAGE_BYTES;
 const GRACE: Duration = Duration::from_millis(100);
 const EVICTIONS_MAX: u32 = 4;
 const EVICTION_PAUSE: Duration = Duration::from_micros(500);
+const HURRIES: u32 = 4;
 const READERS_MAX: usize = 64;
 
 pub(crate) struct Padding {
@@ -33,6 +34,8 @@ pub(crate) struct Padding {
     is_on_its_way: Cell<bool>,
     /// Handles with direct I/O use pages only for mappings, which are made anew after a drop.
     has_cached_handle: Cell<bool>,
+    /// The answer to a write is about to raise the size.
+    is_growing: Cell<bool>,
     /// When a padded page was last dropped while somebody may have held it.
     taken_at: Cell<Option<Instant>>,
     /// The threads that have lately opened or read the file.
@@ -41,7 +44,7 @@ pub(crate) struct Padding {
 
 impl Padding {
     pub fn new(host: &Host, kernel: Rc<dyn Kernel>, vnode: Vnode) -> Padding {
-        let (zeroes, is_on_its_way, has_cached_handle, taken_at, readers) = Default::default();
+        let (zeroes, is_on_its_way, has_cached_handle, is_growing, taken_at, readers) = Default::default();
         Padding {
             host: host.clone(),
             kernel,
@@ -49,6 +52,7 @@ impl Padding {
             zeroes,
             is_on_its_way,
             has_cached_handle,
+            is_growing,
             taken_at,
             readers,
         }
@@ -71,6 +75,20 @@ impl Padding {
 
     pub fn hurry_readers(&self) -> Finished {
         self.kernel.hurry(self.readers.borrow().iter().copied().collect())
+    }
+
+    /// No page may be padded until the result is dropped.
+    pub fn begin_growth(&self) -> impl Drop {
+        self.is_growing.set(true);
+        scopeguard::guard((), |()| self.is_growing.set(false))
+    }
+
+    pub fn is_allowed(&self) -> bool {
+        !self.is_growing.get()
+    }
+
+    pub fn start(&self) -> Option<u64> {
+        self.zeroes.borrow().as_ref().map(|it| it.start)
     }
 
     /// A fill is about to be answered with none of these bytes.
@@ -134,8 +152,11 @@ impl Padding {
     pub async fn released(&self) {
         while let Some(taken_at) = self.taken_at.get() {
             self.host.meters().add("mount_growths_delayed", 1);
-            self.hurry_readers().await;
-            self.host.sleep_until(taken_at + GRACE).await;
+            // A loan is short, and is wasted if its thread's core is itself not running, as in a virtual machine.
+            for share in 1..=HURRIES {
+                self.hurry_readers().await;
+                self.host.sleep_until(taken_at + GRACE * share / HURRIES).await;
+            }
             self.taken_at.update(|latest| latest.filter(|&it| it != taken_at));
         }
     }

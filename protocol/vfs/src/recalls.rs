@@ -17,12 +17,11 @@ use larkfs_meta::Token;
 use crate::ids::Vnode;
 use crate::notes::Note;
 use crate::pages::{FilePages, STUCK_AFTER, WHOLE_FILE};
-use crate::settling::PATIENCE;
 use crate::vfs::Vfs;
 use crate::vnodes::Place;
 
 /// Each step of settling gives up sooner on whatever is in its way, so only a lack of processor time takes this long.
-const SETTLING_TIME_MAX: Duration = Duration::from_secs(2);
+const WAIT_MAX: Duration = Duration::from_secs(2);
 
 /// It is empty until the client has started, when the kernel has nothing of that client's yet.
 #[derive(Default)]
@@ -37,7 +36,6 @@ impl Recalls {
     fn briefly<F: Future<Output = ()> + 'static>(
         &self,
         ino: Ino,
-        patience: Duration,
         work: impl FnOnce(Rc<Vfs>, Vnode) -> F,
     ) -> Forgetting {
         let work = self.vfs().and_then(|vfs| {
@@ -46,7 +44,7 @@ impl Recalls {
         });
         Box::pin(async move {
             if let Some((host, work)) = work {
-                let _goes_on_by_itself = host.timeout(patience, work).await;
+                let _goes_on_by_itself = host.timeout(WAIT_MAX, work).await;
             }
         })
     }
@@ -62,7 +60,7 @@ impl Recalls {
     }
 
     fn settle(&self, ino: Ino) -> Forgetting {
-        self.briefly(ino, SETTLING_TIME_MAX, async |vfs, vnode| {
+        self.briefly(ino, async |vfs, vnode| {
             vfs.settle_unasked(vnode).await;
             if let Some(pages) = vfs.pages.of(vnode) {
                 let _or_its_holder_is_waiting =
@@ -136,9 +134,9 @@ impl larkfs_fs::Kernel for Recalls {
     }
 
     fn relocate(&self, dir: Ino, moved_to: Option<(Ino, Name)>) -> Forgetting {
-        self.briefly(dir, PATIENCE, async |vfs, dir| {
+        self.briefly(dir, async |vfs, dir| {
             vfs.follow(dir, moved_to.map(|(_, name)| name));
-            vfs.moves.followed(dir).await
+            let _ = vfs.host.timeout(WAIT_MAX, vfs.moves.followed(&vfs.host, dir)).await;
         })
     }
 

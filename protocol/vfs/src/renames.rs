@@ -48,6 +48,10 @@ impl LastLookups {
         young.insert(thread, [found, earlier]);
     }
 
+    fn forget(&self, thread: u32) {
+        self.generations.borrow_mut().iter_mut().for_each(|it| drop(it.remove(&thread)));
+    }
+
     pub fn of(&self, thread: u32) -> Option<[Found; 2]> {
         self.generations.borrow().iter().find_map(|it| it.get(&thread)).cloned()
     }
@@ -95,6 +99,15 @@ impl Vfs {
             Some(found) => found.given.map(|(vnode, _)| vnode),
             None => self.vnodes.occupant(place),
         }
+    }
+
+    /// For a `GETATTR` of a removed directory. Whether that is the last check of a `rename` into it: since it walked
+    /// there, its caller has looked up the old name and then the new.
+    pub(crate) async fn is_renaming_into(&self, origin: Origin, dir: Vnode) -> bool {
+        let lookups = self.last_lookups.of(origin.thread);
+        self.last_lookups.forget(origin.thread);
+        lookups.is_some_and(|[new, old]| new.place.dir == dir && old.given.is_some())
+            && self.kernel.system_call(origin).await == SystemCall::Rename
     }
 
     pub(crate) fn victim(&self, found: Option<Vnode>) -> Option<Ino> {

@@ -55,7 +55,7 @@ impl Vfs {
         self.vnodes.get(vnode, is_right).unwrap_or(false)
     }
 
-    /// Returns false if that cannot be done at present: the kernel is resizing the file itself, or the size is to fall while
+    /// The rights always become right. Returns false if the size cannot at present: the kernel is resizing the file itself, or the size is to fall while
     /// fills may wait for their token. Such a fill settles the vnode before it is answered.
     pub(crate) async fn settle(&self, vnode: Vnode, attr: &Attr) -> bool {
         if self.is_settled(vnode, attr) {
@@ -66,7 +66,7 @@ impl Vfs {
             let Settling { under_way, changed, .. } = &vfs.settling;
             let (errand, _given_up) = vfs.errands.begin(Errand::Refresh(vnode, Box::new(attr)));
             changed.wait_until(|| under_way.borrow_mut().insert(vnode)).await;
-            let is_settled = vfs.is_settled(vnode, &attr) || vfs.install(errand, vnode, &attr).await;
+            let is_settled = vfs.is_settled(vnode, &attr) || vfs.install(errand, vnode, &attr).await || vfs.install_rights(vnode, &attr).await;
             tracing::debug!(?vnode, attr.size, attr.version, sizes = ?vfs.kernel_sizes(vnode), is_settled, "settled");
             under_way.borrow_mut().remove(&vnode);
             changed.notify();
@@ -114,14 +114,7 @@ impl Vfs {
     async fn install(&self, errand: ErrandId, vnode: Vnode, attr: &Attr) -> bool {
         self.host.meters().add("mount_settlings", 1);
         if let Some(thread) = self.vnodes.with(vnode, |known| known.imposed_on.take()) {
-            // That answer would undo this. Its caller has the inode's lock, but so may somebody who is waiting for this.
-            let mut passed = self.kernel.touch(ErrandId::OTHER, vnode);
-            if self.host.timeout(STUCK_AFTER, &mut passed).await.is_err() {
-                self.kernel.hurry(vec![thread]).await;
-                if self.host.timeout(PATIENCE, &mut passed).await.is_err() {
-                    self.settle_afresh_after(vnode, passed);
-                }
-            }
+            self.await_taking(vnode, thread).await;
         }
         let mut serving = None;
         let _resizing;
@@ -135,7 +128,10 @@ impl Vfs {
             if *self.kernel_sizes(vnode).end() > attr.size {
                 // A program here may have written past that end meanwhile.
                 let present = self.client.peek(vnode.ino()).await.map(|it| it.size);
-                if present.is_ok_and(|size| size != attr.size) || self.kernel_sizes(vnode) != sizes {
+                if present.is_ok_and(|size| size != attr.size)
+                    || self.kernel_sizes(vnode) != sizes
+                    || self.vnodes.with(vnode, |known| known.imposed_on.is_some())
+                {
                     return false;
                 }
                 let is_current =
@@ -150,6 +146,69 @@ impl Vfs {
         self.vnodes
             .get(vnode, |known| known.version = known.version.max(if is_settled { attr.version } else { 0 }));
         is_settled
+    }
+
+    /// An answer that nothing can void would undo what is installed before it is taken in. Its caller has the inode's lock
+    /// until then. But so may, after it, somebody who is waiting for this.
+    async fn await_taking(&self, vnode: Vnode, thread: u32) {
+        let (mut passed, began) = (self.kernel.touch(ErrandId::OTHER, vnode), self.host.now());
+        let (mut hurry_at, pages) = (began + STUCK_AFTER, self.pages.of(vnode));
+        while !pages.as_ref().is_some_and(|it| it.is_changing())
+            && self.host.timeout(PEEK_INTERVAL, &mut passed).await.is_err()
+        {
+            if self.host.now() >= began + PATIENCE {
+                return self.settle_afresh_after(vnode, passed);
+            } else if self.host.now() >= hurry_at {
+                self.kernel.hurry(vec![thread]).await;
+                hurry_at = self.host.now() + STUCK_AFTER;
+            }
+        }
+    }
+
+    /// For when the size cannot be made right, or writes keep voiding the answers. Those writes take turns at the inode's
+    /// lock, and so does this. But the lock may also be held by somebody who is waiting for this.
+    async fn install_rights(&self, vnode: Vnode, attr: &Attr) -> bool {
+        let are_old =
+            |known: &mut Known| known.rights != Some(rights_of(attr)) && known.version <= attr.version;
+        let (errand, _given_up) = self.errands.begin(Errand::ShowRights(Box::new(*attr)));
+        let mut touched = None;
+        while self.vnodes.get(vnode, are_old) == Some(true) {
+            let sizes = self.find_size(vnode).await;
+            let touch = touched.get_or_insert_with(|| self.kernel.touch(errand, vnode));
+            if self.host.timeout(PEEK_INTERVAL, touch).await.is_ok() {
+                touched = None;
+            } else if sizes.start() == sizes.end() && self.kernel_sizes(vnode) == sizes {
+                self.refresh_sparing_pages(vnode, *attr).await;
+            }
+            let Some(copy) = self.kernel.peek(vnode).await else { break };
+            self.vnodes.get(vnode, |known| known.rights = Some((copy.mode, copy.uid, copy.gid)));
+        }
+        self.is_settled(vnode, attr)
+    }
+
+    /// These attributes with the size and the mtime that the kernel has, so that it drops no page for them.
+    fn sparing_pages(&self, vnode: Vnode, attr: Attr) -> Option<Attr> {
+        let is_open = self.pages.of(vnode).is_some();
+        self.vnodes.get(vnode, |known| {
+            let (size, mtime) = (*known.sizes.start(), known.mtime.unwrap_or(attr.mtime));
+            (!is_open || size == *known.sizes.end()).then_some(Attr { size, mtime, ..attr })
+        })?
+    }
+
+    pub(crate) async fn refresh_sparing_pages(&self, vnode: Vnode, attr: Attr) {
+        if let Some(attr) = self.sparing_pages(vnode, attr) {
+            let (errand, _given_up) = self.errands.begin(Errand::Refresh(vnode, Box::new(attr)));
+            let _or_it_waits_for_a_page =
+                self.host.timeout(PATIENCE, self.kernel.refresh(errand, vnode)).await;
+        }
+    }
+
+    /// The answer to the `SETATTR` of [`Errand::ShowRights`].
+    pub(crate) fn present_rights(&self, origin: Origin, vnode: Vnode, attr: Attr) -> Result<AttrReply> {
+        let is_newest = |_: &Attr| self.vnodes.with(vnode, |known| known.version <= attr.version);
+        let attr = self.sparing_pages(vnode, attr).filter(is_newest).ok_or(Error::TryAgain)?;
+        self.vnodes.with(vnode, |known| known.imposed_on = Some(origin.thread));
+        Ok(AttrReply { attr, timeout: Duration::ZERO })
     }
 
     /// Narrows the sizes that the kernel may have to one, if it can.
@@ -283,8 +342,9 @@ impl Vfs {
     /// Prepares the answer to a `GETATTR` or `LOOKUP`. Returns whether the kernel may keep it, and voids it if not.
     pub(crate) fn show(&self, vnode: Vnode, attr: &Attr) -> bool {
         let (is_settled, is_open) = (self.is_settled(vnode, attr), self.pages.of(vnode).is_some());
-        let (is_newest, has_new_mtime) =
-            self.vnodes.with(vnode, |known| (attr.version >= known.version, known.mtime != Some(attr.mtime)));
+        let (is_newest, has_new_mtime) = self.vnodes.with(vnode, |known| {
+            (attr.version >= known.version && known.unlinks == 0, known.mtime != Some(attr.mtime))
+        });
         // A new mtime in such an answer would make the kernel drop every page.
         let spares_pages = is_open && has_new_mtime && self.kernel.abilities().runs_errands;
         if is_settled && is_newest && !spares_pages {

@@ -92,6 +92,10 @@ pub(crate) struct Known {
     /// Another name, which has had a timeout.
     pub former_loan: Option<Box<Place>>,
     pub was_lent: bool,
+    /// Where the kernel still has this directory, if it has failed to move it.
+    pub moved_from: Option<Box<Place>>,
+    /// Removals of its names that the kernel has yet to subtract from its own count of links.
+    pub unlinks: u32,
     /// Lookups of `place` since it was last lent.
     pub sightings: u8,
 }
@@ -119,6 +123,8 @@ impl Known {
             has_other_names: true,
             former_loan: None,
             was_lent: false,
+            moved_from: None,
+            unlinks: 0,
             sightings: 0,
         }
     }
@@ -232,12 +238,11 @@ impl Vnodes {
         self.occupants.borrow_mut().remove(place)
     }
 
-    /// The directories that were used last.
-    pub fn recent_directories(&self, limit: usize) -> Vec<Vnode> {
-        let mut dirs = self.by_use(|it| it.kind == Some(Kind::Directory) && it.role == Role::Current);
-        dirs.reverse();
-        dirs.truncate(limit);
-        dirs
+    /// The directories, or the other vnodes, that were used last.
+    pub fn recent(&self, are_directories: bool, limit: usize) -> Vec<Vnode> {
+        let all = self
+            .by_use(|it| (it.kind == Some(Kind::Directory)) == are_directories && it.role == Role::Current);
+        all.into_iter().rev().take(limit).collect()
     }
 
     /// The entries that should be removed, although the kernel has their vnodes.

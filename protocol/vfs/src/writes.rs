@@ -105,6 +105,7 @@ impl Vfs {
         let (aim, is_cached) = (offset..offset + len, !flags.direct);
         let _changing = pages.begin_change();
         let _locked = pages.writing.former_ends.begin_request();
+        self.vnodes.get(vnode, |known| known.imposed_on = None);
         let _arriving =
             is_cached.then(|| (pages.begin_write(aim.clone()), Stores::ignore(&pages, aim.clone())));
         let unanswered = scopeguard::guard((), |()| self.host.spawn(pages.sweep(aim.clone())));
@@ -146,11 +147,15 @@ impl Vfs {
         }
         .await;
         let grows = written.is_ok() && aim.end > *self.kernel_sizes(vnode).start();
+        let _growing = grows.then(|| pages.padding.begin_growth());
+        let is_in_pages = stale.is_none();
         if let Some(stale) = stale.or(pages.may_have_refilled(&aim).then(|| aim.clone())) {
             self.forget_pages(&pages, stale, grows).await;
         }
         if grows {
             pages.padding.released().await;
+            // The file may be shorter by the time that the kernel raises its size.
+            self.vnodes.get(vnode, |known| known.imposed_on = (!is_in_pages).then_some(origin.thread));
         }
         ScopeGuard::into_inner(unanswered);
         written.inspect(|()| self.note_growth(vnode, aim.end))
@@ -169,7 +174,7 @@ impl Vfs {
             {
                 return Ok(unchanged);
             }
-            Ok(match fh {
+            Ok::<_, Error>(match fh {
                 Some(fh) => {
                     self.client.setattr_through(self.handle_for_change(&pages, fh).await?, set).await?
                 }
@@ -187,10 +192,15 @@ impl Vfs {
                 self.lapses.in_time().await;
             }
         };
-        match select(pin!(truncated), pin!(blocks_sweep)).await {
-            Either::Left((truncated, _)) => truncated,
-            Either::Right(_) => Err(Error::Interrupted),
+        let attr = match select(pin!(truncated), pin!(blocks_sweep)).await {
+            Either::Left((truncated, _)) => truncated?,
+            Either::Right(_) => return Err(Error::Interrupted),
+        };
+        // The kernel would clear the rest of the last page, even in a pipe or a socket that has it.
+        if !attr.size.is_multiple_of(PAGE_BYTES) && !pages.may_have_stores() {
+            self.forget_pages(&pages, attr.size..attr.size + 1, false).await;
         }
+        Ok(attr)
     }
 
     pub async fn fallocate(
@@ -235,7 +245,13 @@ impl Vfs {
         pages.writing.stores.note_close(fh);
         let owner = LockOwner { family: LockFamily::Fcntl, id: lock_owner };
         let flushed = self.client.flush(self.handle_after_stores(vnode, fh).await, Some(owner));
-        Ok(futures::join!(self.announce_lingering(&pages), flushed).1?)
+        futures::join!(self.announce_lingering(&pages), flushed).1?;
+        // The kernel goes by its own copy of those bits when it decides who may link the file.
+        let has_set_ids = |(mode, _, _)| Revocation::Everything.apply_to(mode) != mode;
+        if self.vnodes.with(vnode, |known| known.rights.is_some_and(has_set_ids)) {
+            Box::pin(self.settle_unasked(vnode)).await;
+        }
+        Ok(())
     }
 
     /// Saves all that has been written on this machine.
@@ -268,7 +284,8 @@ impl Vfs {
     }
 
     /// Sweeps the pages that a change has made false. If the file `grows`, so is the padding of the last one.
-    async fn forget_pages(&self, pages: &Rc<FilePages>, stale: Range<u64>, grows: bool) {
+    async fn forget_pages(&self, pages: &Rc<FilePages>, mut stale: Range<u64>, grows: bool) {
+        stale.start = pages.padding.start().filter(|_| grows).map_or(stale.start, |it| it.min(stale.start));
         if !pages.may_have(&stale) {
             return;
         }

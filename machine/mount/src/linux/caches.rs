@@ -7,7 +7,7 @@ use std::ops::Range;
 use std::os::fd::{AsRawFd, BorrowedFd, FromRawFd, OwnedFd};
 use std::ptr;
 
-use larkfs_vfs::{KernelCopy, Vnode};
+use larkfs_vfs::{KernelCopy, Name, Vnode};
 use rustix::fs::{Advice, AtFlags, Mode, OFlags, ResolveFlags, StatxFlags, chownat, fadvise, openat2, statx};
 use rustix::mm::{MapFlags, ProtFlags, mmap, munmap};
 use zerocopy::IntoBytes;
@@ -98,6 +98,11 @@ pub fn touch(vnode: Vnode) -> io::Result<()> {
 pub fn walk(dir: Vnode, path: &[u8]) -> io::Result<OwnedFd> {
     let flags = OFlags::PATH | OFlags::NOFOLLOW;
     Ok(openat2(open(dir, OFlags::PATH)?, path, flags, Mode::empty(), ResolveFlags::NO_SYMLINKS)?)
+}
+
+pub fn rename((dir, name): (Vnode, Name), (new_dir, new_name): (Vnode, Name)) -> io::Result<()> {
+    let (dir, new_dir) = (open(dir, OFlags::PATH)?, open(new_dir, OFlags::PATH)?);
+    Ok(rustix::fs::renameat(dir, name.as_bytes(), new_dir, new_name.as_bytes())?)
 }
 
 /// Needs no name and takes no lock. Fails if the kernel lacks the vnode.
