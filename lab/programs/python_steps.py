@@ -10,7 +10,7 @@ from pathlib import Path
 from steps import clock, main
 
 # Parts of the standard library stand in for a studio's own tools.
-PACKAGES = ["asyncio", "concurrent", "email", "html", "http", "json", "logging", "multiprocessing", "unittest", "wsgiref", "xml"]
+PACKAGES = "asyncio concurrent email html http json logging multiprocessing unittest wsgiref xml"
 DEEP = Path("show/sequence/shot/lighting/take/cache")
 STATS = 1_000_000
 
@@ -26,7 +26,7 @@ def digest(names: list[str]) -> str:
 
 def save_tools(directory: Path) -> str:
     with clock():
-        for package in PACKAGES:
+        for package in PACKAGES.split():
             source = Path(os.__file__).with_name(package)
             shutil.copytree(source, directory / package, ignore=shutil.ignore_patterns("__pycache__", "test"))
         compileall.compile_dir(directory, quiet=1)

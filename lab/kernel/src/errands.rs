@@ -186,8 +186,13 @@ impl Kernel for Linux {
         self.run(ErrandId::OTHER, async |thread| thread.ask(async |_, _| ()).await)
     }
 
-    fn hurry(&self, _: Vec<u32>) -> Finished {
-        self.run(ErrandId::OTHER, async |_| ())
+    fn hurry(&self, threads: Vec<u32>) -> Finished {
+        self.run(ErrandId::OTHER, async |Thread { linux, .. }| {
+            linux.hurried.borrow_mut().extend(threads);
+            linux.hurry_began.notify();
+            linux.host.sleep(WAKING_TIME).await;
+            linux.hurried.take();
+        })
     }
 
     fn caller(&self, Origin { uid, gid, .. }: Origin) -> Caller {

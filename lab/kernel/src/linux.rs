@@ -6,8 +6,8 @@ use std::rc::{Rc, Weak};
 use std::time::Duration;
 
 use larkfs_fs::{Attr, Client, Kind};
-use larkfs_host::Host;
 use larkfs_host::rpc::Rpc;
+use larkfs_host::{Host, Signal};
 use larkfs_node::{Config, Node, StartError};
 use larkfs_vfs::{ErrandId, Origin, SystemCall, Vfs, Vnode};
 
@@ -41,6 +41,8 @@ pub struct Linux {
     pub(crate) forgets: Rc<RefCell<Vec<(Vnode, u64)>>>,
     pub(crate) system_calls: RefCell<BTreeMap<u32, SystemCall>>,
     pub(crate) keeper: KeeperState,
+    pub(crate) hurried: RefCell<Vec<u32>>,
+    pub(crate) hurry_began: Signal,
     vfs: OnceCell<Weak<Vfs>>,
     this: Weak<Linux>,
     random: RefCell<fastrand::Rng>,
@@ -66,6 +68,8 @@ impl Linux {
             forgets,
             system_calls: RefCell::default(),
             keeper: KeeperState::default(),
+            hurried: RefCell::default(),
+            hurry_began: Signal::default(),
             vfs: OnceCell::new(),
             this: this.clone(),
             random: fastrand::Rng::with_seed(settings.seed).into(),
@@ -124,7 +128,10 @@ impl Thread {
         let Linux { host, settings, random, .. } = &*self.linux;
         if !settings.stall_max.is_zero() && random.borrow_mut().u32(..STEPS_PER_STALL) == 0 {
             let share = random.borrow_mut().f64().powi(8);
-            host.sleep(settings.stall_max.mul_f64(share)).await;
+            let is_hurried = || self.linux.hurried.borrow().contains(&self.origin.thread);
+            let _ = host
+                .timeout(settings.stall_max.mul_f64(share), self.linux.hurry_began.wait_until(is_hurried))
+                .await;
         }
         self.linux.lapse_if_due();
     }

@@ -235,6 +235,11 @@ impl Client {
         self.changes().rename(dir, name, new_dir, new_name, replace, victim).await
     }
 
+    /// Waits for the user's changes that are under way, even those whose callers have stopped waiting.
+    pub async fn await_changes(&self) {
+        self.parts.session.await_changes_of(self.user()).await
+    }
+
     /// Like a write, a change of size is made only under the lease that holds the file's locks.
     pub async fn setattr(&self, ino: Ino, set: SetAttr) -> Result<Attr> {
         self.changes().setattr(ino, set).await

@@ -114,8 +114,7 @@ impl Vfs {
     }
 
     pub async fn setattr(&self, origin: Origin, vnode: Vnode, change: AttrChange) -> Result<AttrReply> {
-        // This caller has the inode's lock.
-        self.vnodes.with(vnode, |known| known.imposed_on = None);
+        self.note_locked(vnode);
         match self.errands.of(origin) {
             None => {}
             Some(Errand::ShowTimes) => return self.present_times(origin, vnode),
@@ -124,7 +123,9 @@ impl Vfs {
         }
         let set = self.change_of(origin, vnode, change).await?;
         // The change may be made although its caller is killed, and no manager tells this node of its own changes.
-        let unanswered = scopeguard::guard((), |()| self.settle_after_lock(vnode));
+        let unanswered = scopeguard::guard((), |()| {
+            self.after_changes_of(origin, move |vfs| vfs.settle_after_lock(vnode))
+        });
         let changed = async {
             if set.size.is_some() {
                 self.executables.check(vnode, Use::Writing)?;

@@ -132,6 +132,11 @@ impl Vfs {
         self.allow_for_sweep(vnode, 0).await?;
         // The keeper has been told of the handle, so a later lapse will not miss it.
         self.lapses.in_time().await;
+        if let Some(padded_at) =
+            pages.padding.start().filter(|_| flags.append && pages.padding.has_cached_handle())
+        {
+            Box::pin(self.sweep_with_stores(&pages, padded_at..u64::MAX)).await;
+        }
         pages.swept().await;
         if !self.is_settled(vnode, attr)
             && !Box::pin(self.settle(vnode, attr)).await
@@ -151,7 +156,8 @@ impl Vfs {
         let pages = self.pages.of(vnode).expect("it has a handle");
         let direct_io = match flags.access {
             // A direct write would take the last page from a reader here, and each growth would have to wait for that.
-            AccessMode::WriteOnly => !pages.padding.has_cached_handle(),
+            // But the kernel splits a cached append.
+            AccessMode::WriteOnly => flags.append || !pages.padding.has_cached_handle(),
             AccessMode::ReadWrite => false,
             // Such a reader recalls no writer, and meets no padding.
             AccessMode::ReadOnly => {

@@ -9,6 +9,7 @@ use scopeguard::ScopeGuard;
 use crate::errands::Errand;
 use crate::error::{Error, Result};
 use crate::ids::Vnode;
+use crate::kernel::SystemCall;
 use crate::renames::Found;
 use crate::types::{AttrReply, EntryReply, Lookup, NewNode, Origin, RenameMode};
 use crate::vfs::Vfs;
@@ -24,13 +25,16 @@ impl Vfs {
         }
         let Some((attr, role)) = self.find(origin, &place).await? else {
             self.note_replaced(origin, &place, None);
-            self.last_lookups.note(origin.thread, Found { place, given: None });
+            self.last_lookups.note(origin.thread, Found { place, given: None, names_version: 0 });
             return Ok(Lookup::Absent { timeout: Duration::ZERO });
         };
         let vnode = self.give(origin, &place, &attr, role)?;
         self.show(vnode, &attr);
         self.note_sighting(vnode);
-        self.last_lookups.note(origin.thread, Found { place, given: Some((vnode, attr.rights_version)) });
+        self.last_lookups.note(
+            origin.thread,
+            Found { place, given: Some((vnode, attr.rights_version)), names_version: attr.names_version },
+        );
         Ok(Lookup::Found(entry(vnode, attr)))
     }
 
@@ -39,6 +43,11 @@ impl Vfs {
         let Some(attr) = self.client.lookup(place.dir.ino(), place.name.as_bytes()).await? else {
             return Ok(None);
         };
+        if self.last_lookups.may_want_double(origin.thread, place, &attr)
+            && self.kernel.system_call(origin).await == SystemCall::Rename
+        {
+            return Ok(Some((attr, Role::Double)));
+        }
         let is_familiar = |&vnode: &Vnode| {
             self.vnodes.with(vnode, |known| known.place() == Some(place) && !known.has_other_names)
                 && self.is_settled(vnode, &attr)
@@ -77,7 +86,11 @@ impl Vfs {
 
     /// Records that the kernel is about to be given an inode under a name.
     pub(crate) fn give(&self, origin: Origin, place: &Place, attr: &Attr, role: Role) -> Result<Vnode> {
-        let vnode = self.vnodes.give(attr, role).ok_or(Error::STALE)?;
+        let same_double = self.last_lookups.double_of(origin.thread, attr).filter(|_| role == Role::Double);
+        let vnode = same_double
+            .filter(|&it| self.vnodes.count_up(it))
+            .or_else(|| self.vnodes.give(attr, role))
+            .ok_or(Error::STALE)?;
         let (is_directory, earlier) =
             (attr.kind == Kind::Directory, self.vnodes.with(vnode, |it| it.place().cloned()));
         if earlier.as_ref() == Some(place) && self.vnodes.occupant(place) == Some(vnode) {
@@ -172,6 +185,7 @@ impl Vfs {
     }
 
     pub async fn link(&self, origin: Origin, target: Vnode, dir: Vnode, name: &[u8]) -> Result<EntryReply> {
+        self.note_locked(target);
         let caller = self.identify(origin, &[dir], Some(target)).await?;
         let client = self
             .client
@@ -213,7 +227,7 @@ impl Vfs {
 
     pub async fn rmdir(&self, origin: Origin, dir: Vnode, name: &[u8]) -> Result<()> {
         let place = Place { dir, name: Name::new(name)? };
-        let found = self.follow_unless_changed([self.found_by(origin, &place)]);
+        let found = self.follow_unless_changed(origin, [self.found_by(origin, &place)]);
         self.client_for(origin, &[dir], None).await?.rmdir(dir.ino(), name, self.victim(found[0])).await?;
         ScopeGuard::into_inner(found);
         self.vnodes.vacate(&place);
@@ -234,7 +248,8 @@ impl Vfs {
         }
         let (from, to) =
             (Place { dir, name: Name::new(name)? }, Place { dir: new_dir, name: Name::new(new_name)? });
-        let found = self.follow_unless_changed([self.found_by(origin, &from), self.found_by(origin, &to)]);
+        let found =
+            self.follow_unless_changed(origin, [self.found_by(origin, &from), self.found_by(origin, &to)]);
         let client = match dir == new_dir {
             true => self.client_for(origin, &[dir], None).await?,
             false => {
@@ -249,7 +264,13 @@ impl Vfs {
         let _moving =
             found[0].filter(|&it| dir != new_dir && self.is_directory(it)).map(|it| self.moves.begin_own(it));
         let unlinking = self.begin_unlink(found[1]);
-        let replaced = client.rename(dir.ino(), name, new_dir.ino(), new_name, replace, victim).await?;
+        let replaced = client
+            .rename(dir.ino(), name, new_dir.ino(), new_name, replace, victim)
+            .await
+            .map_err(Error::from);
+        self.last_lookups
+            .note_rename(origin.thread, (replaced == Err(Error::STALE)).then(|| to.name.clone()));
+        let replaced = replaced?;
         self.end_unlink(unlinking, replaced).await;
         // The kernel would carry a timeout along to the new name.
         self.loans.revoked_in(dir).await;
@@ -266,12 +287,14 @@ impl Vfs {
     }
 
     /// After `ENOENT` or `EINTR` the kernel drops the names that a change concerns, so that `getcwd` fails there.
-    fn follow_unless_changed<T>(&self, found: T) -> ScopeGuard<T, impl FnOnce(T)>
+    fn follow_unless_changed<T>(&self, origin: Origin, found: T) -> ScopeGuard<T, impl FnOnce(T)>
     where
-        T: IntoIterator<Item = Option<Vnode>>,
+        T: IntoIterator<Item = Option<Vnode>> + 'static,
     {
-        scopeguard::guard(found, |found| {
-            found.into_iter().flatten().for_each(|vnode| self.follow_soon(vnode))
+        scopeguard::guard(found, move |found| {
+            self.after_changes_of(origin, |vfs| {
+                found.into_iter().flatten().for_each(|it| vfs.follow_soon(it))
+            })
         })
     }
 }

@@ -20,7 +20,6 @@ use larkfs_host::{Host, Signal};
 use crate::ids::{Fh, Vnode};
 use crate::kernel::{Finished, Kernel};
 use crate::padding::Padding;
-use crate::settling::PATIENCE;
 use crate::writes::Writing;
 
 pub(crate) const PAGE_BYTES: u64 = 4096;
@@ -282,7 +281,8 @@ impl FilePages {
     async fn is_locked_by_write(&self, page: &Range<u64>) -> bool {
         let may_be_on_its_way = overlap(&self.extent.borrow().filled, page);
         let is_dropped = async || {
-            self.host.timeout(PATIENCE, self.kernel.drop_pages(self.vnode, page.clone())).await.is_ok()
+            self.padding.hurry_readers().await;
+            self.host.timeout(STUCK_AFTER, self.kernel.drop_pages(self.vnode, page.clone())).await.is_ok()
         };
         !(self.kernel.has_page(self.vnode, page.start).await || may_be_on_its_way && is_dropped().await)
     }

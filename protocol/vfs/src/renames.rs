@@ -4,13 +4,14 @@
 //! makes the same move between the two lookups. So such a lookup is given a **double**: another vnode for the same inode.
 //!
 //! Linux also marks as dead the directory that it has found under a name which is then removed or replaced: the
-//! **victim**. So the manager is told which directory that is.
+//! **victim**. So the manager is told which directory that is, and refuses with `ESTALE` if it has moved. Linux then
+//! tries only once more, so that time it is given a double as its victim.
 
 use std::cell::RefCell;
 use std::collections::BTreeMap;
 
 use larkfs_base::Ino;
-use larkfs_fs::{Attr, Kind};
+use larkfs_fs::{Attr, Kind, Name};
 
 use crate::ids::Vnode;
 use crate::kernel::SystemCall;
@@ -25,12 +26,15 @@ const THREADS_MAX: usize = 4096;
 pub(crate) struct Found {
     pub place: Place,
     pub given: Option<(Vnode, u64)>,
+    pub names_version: u64,
 }
 
 /// The last two names that each thread has lately looked up, the later first.
 #[derive(Default)]
 pub(crate) struct LastLookups {
     generations: RefCell<[BTreeMap<u32, [Found; 2]>; 2]>,
+    /// The new name in each thread's last `rename`, if that has got `ESTALE`.
+    sent_back: RefCell<BTreeMap<u32, Name>>,
 }
 
 impl LastLookups {
@@ -46,6 +50,30 @@ impl LastLookups {
             *old = std::mem::take(young);
         }
         young.insert(thread, [found, earlier]);
+    }
+
+    pub fn note_rename(&self, thread: u32, sent_back: Option<Name>) {
+        let mut all = self.sent_back.borrow_mut();
+        all.remove(&thread);
+        if all.len() >= THREADS_MAX {
+            all.clear();
+        }
+        all.extend(sent_back.map(|name| (thread, name)));
+    }
+
+    /// The double that the thread has just been given under a name that is still true. A `rename` between two true names
+    /// of one inode does nothing, so it should find one vnode.
+    pub fn double_of(&self, thread: u32, attr: &Attr) -> Option<Vnode> {
+        let generations = self.generations.borrow();
+        let [last, _] = generations.iter().find_map(|it| it.get(&thread))?;
+        let (vnode, _) = last.given.filter(|_| last.names_version == attr.names_version)?;
+        (vnode.ino() == attr.ino && vnode.alias() > Vnode::ALIAS_MAX / 2).then_some(vnode)
+    }
+
+    /// Whether this lookup is to get a double if it is for a `rename`.
+    pub fn may_want_double(&self, thread: u32, place: &Place, attr: &Attr) -> bool {
+        attr.kind == Kind::Directory && self.sent_back.borrow().get(&thread) == Some(&place.name)
+            || self.double_of(thread, attr).is_some()
     }
 
     fn forget(&self, thread: u32) {
@@ -73,7 +101,14 @@ impl Vfs {
             return last_place.as_ref() != Some(place)
                 && self.kernel.system_call(origin).await == SystemCall::Rename;
         }
-        let just_found = self.last_lookups.of(origin.thread).into_iter().flatten();
+        let lookups = self.last_lookups.of(origin.thread);
+        let is_this = |it: &&Found| it.given.is_some_and(|(given, _)| given == vnode);
+        if lookups.as_ref().is_some_and(|all| {
+            is_this(&&all[0]) && all.iter().filter(is_this).all(|it| it.names_version == attr.names_version)
+        }) {
+            return false;
+        }
+        let just_found = lookups.into_iter().flatten();
         let just_found = just_found.filter(|it| it.given.is_some_and(|(given, _)| given == vnode));
         // The caller has found a lent name without asking.
         let lent = [last_place.filter(|_| was_lent), former_loan.map(|it| *it)];

@@ -31,6 +31,15 @@ impl Vfs {
         Ok(self.client.on_behalf_of(self.identify(origin, dirs, subject).await?))
     }
 
+    /// For a change that has failed or been given up. In the second case it may yet be made.
+    pub(crate) fn after_changes_of(&self, origin: Origin, then: impl FnOnce(&Vfs) + 'static) {
+        let vfs = self.shared();
+        self.host.spawn(async move {
+            vfs.client.as_user(origin.uid).await_changes().await;
+            then(&vfs)
+        });
+    }
+
     /// For a change to the names in `dirs`, and to the inode `subject`.
     pub(crate) async fn identify(
         &self,

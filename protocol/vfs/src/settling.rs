@@ -113,9 +113,7 @@ impl Vfs {
 
     async fn install(&self, errand: ErrandId, vnode: Vnode, attr: &Attr) -> bool {
         self.host.meters().add("mount_settlings", 1);
-        if let Some(thread) = self.vnodes.with(vnode, |known| known.imposed_on.take()) {
-            self.await_taking(vnode, thread).await;
-        }
+        self.await_taking(vnode).await;
         let mut serving = None;
         let _resizing;
         if let Some(pages) = self.pages.of(vnode) {
@@ -150,19 +148,26 @@ impl Vfs {
 
     /// An answer that nothing can void would undo what is installed before it is taken in. Its caller has the inode's lock
     /// until then. But so may, after it, somebody who is waiting for this.
-    async fn await_taking(&self, vnode: Vnode, thread: u32) {
-        let (mut passed, began) = (self.kernel.touch(ErrandId::OTHER, vnode), self.host.now());
-        let (mut hurry_at, pages) = (began + STUCK_AFTER, self.pages.of(vnode));
-        while !pages.as_ref().is_some_and(|it| it.is_changing())
-            && self.host.timeout(PEEK_INTERVAL, &mut passed).await.is_err()
+    async fn await_taking(&self, vnode: Vnode) {
+        let taker = || self.vnodes.get(vnode, |known| known.imposed_on).flatten();
+        let Some(mut passed) = taker().map(|_| self.kernel.touch(ErrandId::OTHER, vnode)) else { return };
+        let (give_up_at, mut hurry_at) = (self.host.now() + PATIENCE, self.host.now() + STUCK_AFTER);
+        while self.host.timeout(PEEK_INTERVAL, &mut passed).await.is_err()
+            && let Some(thread) = taker()
         {
-            if self.host.now() >= began + PATIENCE {
+            if self.host.now() >= give_up_at {
+                self.note_locked(vnode);
                 return self.settle_afresh_after(vnode, passed);
             } else if self.host.now() >= hurry_at {
                 self.kernel.hurry(vec![thread]).await;
                 hurry_at = self.host.now() + STUCK_AFTER;
             }
         }
+    }
+
+    /// A request's caller has the inode's lock, so the kernel has taken in the answers to all earlier ones that had.
+    pub(crate) fn note_locked(&self, vnode: Vnode) {
+        self.vnodes.get(vnode, |known| known.imposed_on = None);
     }
 
     /// For when the size cannot be made right, or writes keep voiding the answers. Those writes take turns at the inode's

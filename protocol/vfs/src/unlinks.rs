@@ -22,6 +22,7 @@ impl Drop for Unlinking {
 impl Vfs {
     pub(crate) fn begin_unlink(&self, found: Option<Vnode>) -> Option<Unlinking> {
         let file = found.filter(|&it| !self.is_directory(it))?;
+        self.note_locked(file);
         self.vnodes.get(file, |known| known.unlinks += 1).map(|()| Unlinking(self.shared(), file))
     }
 

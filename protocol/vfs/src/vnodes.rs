@@ -205,6 +205,11 @@ impl Vnodes {
         Some(vnode)
     }
 
+    /// False if the kernel has forgotten the vnode.
+    pub fn count_up(&self, vnode: Vnode) -> bool {
+        self.get(vnode, |known| known.lookups += 1).is_some()
+    }
+
     /// Returns whether no lookup is left.
     pub fn count_down(&self, vnode: Vnode, lookups: u64) -> bool {
         let left = self.get(vnode, |known| {

@@ -35,7 +35,7 @@ use self::stores::Stores;
 use crate::error::{Error, Result};
 use crate::ids::{Fh, Vnode};
 use crate::kernel::SystemCall;
-use crate::pages::{FilePages, PAGE_BYTES, WHOLE_FILE};
+use crate::pages::{FilePages, PAGE_BYTES, STUCK_AFTER, WHOLE_FILE};
 use crate::quotas::OPEN_FILE_GRACE;
 use crate::settling::PATIENCE;
 use crate::types::Origin;
@@ -105,7 +105,7 @@ impl Vfs {
         let (aim, is_cached) = (offset..offset + len, !flags.direct);
         let _changing = pages.begin_change();
         let _locked = pages.writing.former_ends.begin_request();
-        self.vnodes.get(vnode, |known| known.imposed_on = None);
+        self.note_locked(vnode);
         let _arriving =
             is_cached.then(|| (pages.begin_write(aim.clone()), Stores::ignore(&pages, aim.clone())));
         let unanswered = scopeguard::guard((), |()| self.host.spawn(pages.sweep(aim.clone())));
@@ -197,8 +197,10 @@ impl Vfs {
             Either::Right(_) => return Err(Error::Interrupted),
         };
         // The kernel would clear the rest of the last page, even in a pipe or a socket that has it.
-        if !attr.size.is_multiple_of(PAGE_BYTES) && !pages.may_have_stores() {
-            self.forget_pages(&pages, attr.size..attr.size + 1, false).await;
+        let last = attr.size..attr.size.next_multiple_of(PAGE_BYTES);
+        if pages.may_have(&last) {
+            let patience = if pages.may_have_stores() { STUCK_AFTER } else { PATIENCE };
+            let _or_it_is_dirty = self.host.timeout(patience, self.detach(pages.sweep(last))).await;
         }
         Ok(attr)
     }
@@ -214,6 +216,7 @@ impl Vfs {
         let (pages, caller) = (self.pages.of(vnode).ok_or(Error::Unusable)?, self.kernel.caller(origin));
         let revoke =
             revocation(caller.namespace.is_some() || !caller.capabilities.contains(&Capability::Fsetid));
+        self.note_locked(vnode);
         let (_changing, handle) = (pages.begin_change(), self.handle_for_change(&pages, fh).await?);
         self.acquire(&pages, handle, WriteMode::Write).await?;
 
@@ -230,6 +233,7 @@ impl Vfs {
     }
 
     pub async fn fsync(&self, _: Origin, vnode: Vnode, fh: Fh) -> Result<()> {
+        self.note_locked(vnode);
         if fh == Fh::OF_ERRANDS {
             self.keep_paused(vnode).await;
             return Ok(());
