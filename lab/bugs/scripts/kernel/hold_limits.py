@@ -95,7 +95,7 @@ def new_debugger(cluster, a, b, c):
 def copy_through_a_pause(cluster, b, start_storer, program):
     with paused(cluster, b, start_storer):
         program.go(), time.sleep(2)
-    return (found := program.answer()) != repr(NEW), f"the copy gave {found}"
+    return (found := program.answer()) not in [repr(NEW), *[""] * common.IS_NEW_MOUNT], f"the copy gave {found}"
 
 
 def taken_descriptor(cluster, a, b, c):
