@@ -50,7 +50,8 @@ That is 170 ms for each GiB and 12 µs for each file. So three of the studio's p
 ## Slow files
 The design marks a file as slow with the node's *whole* sweep time. But that time grows with every later fill, and each earlier file would have to be marked again.
 Ranks avoid that: rank 0 holds 250 ms of work, each later rank as much as all before it, and the keeper sweeps them in turn. A file's time then never depends on what is opened after it.
-A pack of 2 GiB costs two calls to its manager, and its writers wait 2 s more after a death.
+By that rule a pack of 2 GiB costs two or three calls to its manager, and its writers wait 2 to 4 s more after a death.
+Without ranks, a mapping of 10 GiB showed an old byte for 1.3 s after another machine's `fsync`. With them it showed none.
 
 The rate is a constant, half as slow again as measured, and the time is doubled. The design has each node measure it, but a node has nothing to measure before its first lapse.
 A machine that is three times slower than this one can overrun.
@@ -66,6 +67,11 @@ I first left it out, as the contract asks. Three tests then failed: `sendfile` a
 
 Marking asks the mount for the root's attributes, and reading an event opens its file. The keeper answers both itself.
 
+I began with two fanotify groups, as in the prototype. Linux allows a user 128, so only 64 nodes on one host would have had a bar. One group does, with a mask that ignores its events while the bar is lifted.
+
+Under stress a `copy_file_range` still returned 0 once, just as a pause ended. I found two ways by reading, and closed both without knowing which it was: only growth by other machines was noted, and a call
+could take the old size and then lose its core until the bar had gone. The bar now stays for 250 ms more if any file has grown. A call that stalls for longer still meets the old end.
+
 ## The keeper's own death
 It keeps nothing but in shared memory, and the node has the same descriptors. So the node starts another when its socket closes, or when it is 0.5 s late. A frozen keeper that wakes sees that it has been replaced.
 At first each restarted node also started a fresh keeper. With the bar, that would fail every copy that the old one was holding, so a node now keeps the one it finds.
@@ -78,6 +84,12 @@ A drop that waits for a page cannot be killed. A node with such a thread stays a
 Moving the errands into the keeper would need a message for each kind, and would let a frozen keeper stall recalls. Instead their threads are a second process that shares the node's memory, made as `posix_spawn` makes its child.
 This was reasoned from the kernel's source, and no test forces it. `ps` shows it as a second `larkfs node`.
 
+That had a cost which I missed: with only that process stopped, the node kept its lease and answered no recall, and another machine's save took 24 s. The node now wakes it, and the save takes 0.2 s.
+
+## Stopping
+A stop saves, empties the caches, saves the stores that this has brought in, and only then gives the lease back. At first a write that arrived in between waited in the node, and the successor had to call it in doubt: a planned restart gave a busy logger `EIO`.
+Now the node begins no change after its first save, and leaves those requests in the spool.
+
 ## The mount point
 A stopped node's mount point read as an empty directory, and `rsync --delete` believed it.
 
@@ -88,3 +100,21 @@ A stopped node's mount point read as an empty directory, and `rsync --delete` be
 | **Never unmount: the keeper refuses calls** | Chosen. Descriptors, working directories and containers' bind mounts then outlive a stop too. |
 
 Where no keeper is left, the new mount goes on top of the dead one, and at most one stays beneath.
+
+## What is left
+- **Sleep.** `before-sleep` is a lapse. A program that then waits for a page cannot be frozen, so by the kernel's source a machine that is busy on larkfs will refuse to sleep. No real sleep was tried.
+- **An exit during a lapse** does not wait for the stores of a mapping whose descriptor is closed, since the keeper has answered their write-backs. Holding one back would need a blocked thread for each of its pages.
+- **An upgrade breaks open files,** because only the same build can read the shared memory.
+- **A sweep that the node's own truncation blocks** cannot finish, if the node has read that request and then frozen (L14).
+
+## What the operations manual must say at the switch
+| Now | Then |
+|---|---|
+| Linux 6.6, with kernel stacks | Linux 5.14, with `CONFIG_FANOTIFY_ACCESS_PERMISSIONS`. A container must allow `fanotify_init`, `fanotify_mark` and `open_by_handle_at`, and should have `/sys` writable. |
+| A stop unmounts | The mount stays, and gives `ENOTCONN`. **A script that then removes the directory must `umount` it first,** or run `protect-mount-point --undo`. |
+| A mount in the table is ready | It is there from the start. Calls wait for `boot-wait`, and then fail until the node has joined. `stat -f` tells. |
+| A crash breaks open files | Calls wait for 60 s, and then fail until a node is back. A file with unsaved writes, and a change that was under way, give `EIO`. |
+| So does a restart | `systemctl restart`, or `SIGUSR2` and a new start, only delays programs. |
+| A node run by hand is as fast | On a machine that can sleep it gives the kernel no timeouts, since nothing tells it of a sleep. |
+
+`packaging/new-mount.conf` then becomes part of `larkfs.service`, the reserve guard's units go, and so does the `tmpfs` beneath the mount point's cover.

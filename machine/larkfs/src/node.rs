@@ -120,6 +120,7 @@ pub fn run(options: NodeOptions) -> Result<()> {
                     new_mount.serve(
                         &baton,
                         |parts| parts.new_mount.as_deref().expect("it was made above"),
+                        takes_risk,
                         unmounted,
                     )?;
                 } else {

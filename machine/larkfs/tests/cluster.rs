@@ -84,7 +84,12 @@ fn a_cluster_that_is_stopped_or_killed_and_started_again_has_all_its_files() {
         save_files(cluster);
         cluster.nodes().iter().for_each(|node| node.stop().unwrap());
         let table = fs::read_to_string("/proc/self/mounts").unwrap();
-        assert!(!cluster.mounts().iter().any(|mount| table.contains(mount.to_str().unwrap())));
+        for mount in cluster.mounts() {
+            match larkfs_cluster::is_new_mount() {
+                true => assert_eq!(fs::read_dir(mount).unwrap_err().kind(), std::io::ErrorKind::NotConnected),
+                false => assert!(!table.contains(mount.to_str().unwrap())),
+            }
+        }
         cluster.start_all().unwrap();
         check_files(cluster, &cluster.mounts()[3]);
         cluster.nodes().iter().for_each(|node| node.kill(Scope::WithGuard).unwrap());

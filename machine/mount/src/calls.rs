@@ -9,6 +9,7 @@ mod snapshots;
 
 use std::future::ready;
 use std::rc::Rc;
+use std::sync::Once;
 
 use futures::FutureExt;
 use futures::future::LocalBoxFuture;
@@ -28,6 +29,8 @@ pub(crate) struct Calls {
     pub browser: Browser,
     pub errands: Errands,
     pub link: Rc<Link>,
+    /// The kernel has no number for a thread outside the node's process namespace, so `/proc` can say nothing of it.
+    pub serves_unseen_callers: bool,
 }
 
 impl Calls {
@@ -56,6 +59,11 @@ impl Calls {
             self.errands.errand_of(thread).or(self.link.is_keepers(thread).then_some(ErrandId::OTHER));
         let origin = Origin { uid, gid, thread, errand };
         match opcode {
+            op::LOOKUP | op::OPEN | op::CREATE | op::OPENDIR
+                if thread == 0 && !self.serves_unseen_callers =>
+            {
+                ready(Err(refuse_unseen_caller().into())).boxed_local()
+            }
             _ if Browser::owns(request.vnode().0) => self.browse(origin, request).boxed_local(),
             op::OPEN | op::CREATE | op::OPENDIR if !self.link.has_room() => {
                 ready(Err(Errno::NFILE.into())).boxed_local()
@@ -101,4 +109,15 @@ impl Calls {
 /// The reply to a request that has nothing to report but its success.
 fn done(outcome: larkfs_vfs::Result<()>) -> Result<Reply> {
     Ok(outcome.map(|()| Reply::default())?)
+}
+
+fn refuse_unseen_caller() -> Errno {
+    static WARNING: Once = Once::new();
+    WARNING.call_once(|| {
+        tracing::warn!(
+            "programs outside the node's process namespace get EACCES, because the node cannot see them: run the \
+             node in theirs, or add --risk-wrong-answers"
+        )
+    });
+    Errno::ACCESS
 }

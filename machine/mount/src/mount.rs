@@ -121,6 +121,7 @@ impl Mount {
         &self,
         baton: &Baton<T>,
         logic: impl FnOnce(&T) -> &Logic + Send,
+        serves_unseen_callers: bool,
         on_unmounted: impl FnOnce() + Clone + Send + 'static,
     ) -> Result<(), MountError> {
         let Mounted { connection, is_served, .. } = &*self.0;
@@ -131,7 +132,11 @@ impl Mount {
             let Logic { link, linux, vfs, history, .. } = logic(state);
             let browser = Browser::new(history.get().expect("the node has started").clone());
             let (vfs, errands) = (vfs.get().expect("the node has started").clone(), linux.errands().clone());
-            Server::new(host, connection.clone(), Calls { vfs, browser, errands, link: link.clone() })
+            Server::new(
+                host,
+                connection.clone(),
+                Calls { vfs, browser, errands, link: link.clone(), serves_unseen_callers },
+            )
         });
         table::watch(connection.shared.device_number.load(SeqCst), on_unmounted.clone())?;
         Ok(readers::start(connection.clone(), server, on_unmounted)?)
