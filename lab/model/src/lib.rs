@@ -2,11 +2,13 @@
 //!
 //! The argument has two halves. [`lease`] shows that a lease is declared ended only after its
 //! holder has stopped relying on it. [`recall`] assumes that, and shows that no read returns less
-//! than the last acknowledged write. Each model can leave out one rule at a time, and its tests
+//! than the last acknowledged write. [`tokens`] assumes both, and shows that no late write lands on a
+//! save, and that no file with lost writes replaces another. Each model can leave out one rule at a time, and its tests
 //! show that every rule is needed.
 
 pub mod lease;
 pub mod recall;
+pub mod tokens;
 
 use std::fmt::Debug;
 use std::hash::Hash;
