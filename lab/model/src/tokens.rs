@@ -336,7 +336,7 @@ impl TokenModel {
                 self.count_fault(&mut state.truth)?;
                 let node = &mut state.nodes[index];
                 (node.held, node.listed, node.grant) = (Tokens::default(), Some(Tokens::default()), None);
-(node.mark, node.is_gated) = (node.mark.map(|_| Mark::LeaseEnded), false);
+                (node.mark, node.is_gated) = (node.mark.map(|_| Mark::LeaseEnded), false);
                 node.strand();
             }
             Step::Crash => {

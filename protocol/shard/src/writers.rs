@@ -93,7 +93,7 @@ impl Draft<'_> {
     /// Changes the mark of each loss, or with `None` removes it. A writer whose lease has ended counts as a loss.
     pub(crate) fn change_marks(&mut self, ino: Ino, change: impl Fn(LossMark) -> Option<LossMark>) {
         let leases = self.state().writers(ino).listed.into_iter().map(|it| it.lease);
-        let ended = Vec::from_iter(leases.filter(|&lease| self.state().has_ended(lease)));
+        let ended = Vec::from_iter(leases.filter(|&lease| !self.state().is_on_roll(lease)));
         self.change_writers(ino, |writers| {
             writers.loss = writers.loss.and_then(&change);
             writers.listed.retain_mut(|it| {

@@ -254,3 +254,59 @@ fn a_second_run_is_not_blamed_for_the_first_whenever_that_node_returns() {
         }
     }
 }
+
+#[test]
+fn nor_does_one_that_has_waited_for_its_shard() {
+    for (seed, open) in (9..).zip(OPENINGS) {
+        let (world, ws) = cluster(seed, 12);
+        let ino = ws[0].save(Ino::ROOT, "frame", "saved".into());
+        let (map, others) = (ws[0].node.view().map(), manager_and_others(&ws, ino).1);
+        let is_among = |group: &[_], ws: &Workstation| group.contains(&ws.node.view().replica());
+        let mut replicas =
+            Vec::from_iter(ws.iter().filter(|it| is_among(&map.shard(ino.shard()).unwrap().replicas, it)));
+        replicas.sort_by_key(|it| is_among(&map.council.seats, it));
+        let handle = Way::Write.change(others[0], ino, 0, b'X');
+        replicas[..3].iter().for_each(|it| world.isolate(&it.computer));
+        others[0].release(handle);
+        world.run_for(LEASE_ENDS);
+        // The first node is a little slower to find the shard again.
+        others[0].computer.set_link_delay(Duration::from_millis(200));
+        world.heal();
+        run_again(others[1], open(others[1], ino));
+        world.run_for(LEASE_ENDS * 4);
+        assert_eq!(others[2].contents(ino), "again");
+    }
+}
+
+#[test]
+fn a_program_mends_no_loss_of_writes_that_came_after_its_open() {
+    let (world, ws) = cluster(15, 5);
+    let [ino, _] = ["frame", "done"].map(|name| ws[0].save(Ino::ROOT, name, "saved".into()));
+    let again = ws[1].open(ino, Access::Write);
+    let handle = Way::Write.change(&ws[4], ino, 9, b'X');
+    world.isolate(&ws[4].computer);
+    run_again(&ws[1], again);
+    let absence @ Absence { ws, .. } = &Absence { world, ws, ino, handle };
+    assert_eq!(
+        (ws[1].rename("frame", "done"), absence.end(), ws[1].rename("frame", "done")),
+        (LOST, "again".into(), LOST)
+    );
+}
+
+/// No recall waits for pages from before a lapse.
+#[test]
+fn nor_do_stores_that_come_in_only_after_their_node_has_had_the_token_again() {
+    two_runs(25, |world, [first, second], ino| {
+        let handle = Way::WrittenBackStore.change(first, ino, 1, b'Y');
+        first.kernel.store(ino, |bytes| bytes[0] = b'X');
+        first.kernel.forgetting_time.set(LEASE_ENDS * 3);
+        world.isolate(&first.computer);
+        world.run_for(LEASE_ENDS);
+        world.heal();
+        world.run_for(LEASE_ENDS);
+        assert_eq!(second.contents(ino), "sYved");
+        run_again(second, second.open(ino, Access::Write));
+        world.run_for(LEASE_ENDS * 4);
+        assert_eq!(first.close(handle), LOST);
+    });
+}

@@ -251,3 +251,69 @@ fn nodes_that_take_turns_at_a_file_hand_it_over_in_a_few_round_trips() {
         assert!(world.run_until(limit, || programs.iter().all(|it| it.is_ready())), "{access:?}");
     }
 }
+
+/// Each machine starts a job that appends to one log, while all the others are doing so.
+#[test]
+fn many_writers_that_open_one_file_at_once_wait_little_even_if_one_has_died() {
+    for (has_one_died, time_max) in [(false, Duration::from_millis(200)), (true, Duration::from_secs(3))] {
+        let (world, ws) = cluster(18, 24);
+        let ino = ws[0].save(ROOT, "log", "saved".into());
+        let (_, mut others) = manager_and_others(&ws, ino);
+        ws.iter().for_each(|it| it.write(it.open(ino, Access::Write), Place::End, "line").unwrap());
+        others.pop_if(|_| has_one_died).inspect(|it| it.computer.lose_power());
+        let jobs = Vec::from_iter(others.iter().map(|it| {
+            let fs = it.node.fs();
+            it.computer.spawn(async move {
+                fs.put(fs.open(ino, Access::Write).await?, Place::End, "line".into()).await
+            })
+        }));
+        assert!(world.run_until(time_max, || jobs.iter().all(|it| it.is_ready())));
+        assert!(jobs.iter().all(|it| it.take() == Some(Ok(()))));
+    }
+}
+
+#[test]
+fn a_truncation_does_not_stand_in_the_way_of_the_writes_that_it_waits_for() {
+    let (world, ws) = cluster(14, 5);
+    let ino = ws[0].save(ROOT, "frame", "saved".into());
+    let handle = ws[4].open(ino, Access::Write);
+    ws[4].write(handle, Place::End, "line").unwrap();
+    let empty = SetAttr { size: Some(0), ..SetAttr::default() };
+    assert!(
+        time_of(&world, || _ = ws[1].run(async move |fs| fs.setattr(ino, empty).await).unwrap()) < NO_WAIT
+    );
+    assert_eq!((ws[4].fsync(handle), ws[2].contents(ino)), (Ok(()), Bytes::new()));
+}
+
+/// Every disk takes one unit of time for a sync, and nothing else takes long.
+#[test]
+fn each_way_of_saving_waits_for_few_commits() {
+    const SYNC: Duration = Duration::from_millis(100);
+    let (world, ws) = cluster(11, 5);
+    ws[4].save(ROOT, "scene", "old".into());
+    ws.iter().for_each(|it| it.computer.set_disk_latency(SYNC));
+    let commits = |calls: &dyn Fn()| {
+        world.run_for(Duration::from_secs(2));
+        time_of(&world, calls).div_duration_f64(SYNC).round() as u32
+    };
+    for (access, syncs_max) in [(Access::Write, 21), (Access::ReadWrite, 11)] {
+        let create = || {
+            ws[4]
+                .run(async move |fs| {
+                    fs.create(ROOT, b"new", crate::cluster::new(larkfs_fs::Kind::File), access).await
+                })
+                .unwrap()
+        };
+        let by_rename = commits(&|| {
+            let (_, handle) = create();
+            ws[4].write(handle, Place::At(0), "new").and(ws[4].close(handle)).unwrap();
+            ws[4].rename("new", "scene").unwrap();
+        });
+        let (_, handle) = create();
+        let synced = commits(&|| {
+            (0..10).for_each(|_| ws[4].write(handle, Place::End, "row").and(ws[4].fsync(handle)).unwrap())
+        });
+        ws[4].close(handle).and(ws[4].rename("new", "scene")).unwrap();
+        assert!(by_rename == 3 && synced <= syncs_max, "{access:?}: {by_rename} and {synced}");
+    }
+}
