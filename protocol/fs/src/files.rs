@@ -327,9 +327,12 @@ impl OpenFiles {
 
     /// The handles that may have a mapping which can be stored to. A mapping keeps its handle open.
     pub fn mappers(&self, file: &File) -> Vec<Rc<OpenFile>> {
-        let mut handles = self.handles_of(file);
-        handles.retain(|opened| opened.access == Access::ReadWrite && opened.failure.get().is_none());
-        handles
+        self.present_and_former_mappers(file).filter(|opened| opened.failure.get().is_none()).collect()
+    }
+
+    /// The same, with those that have failed. Programs may go on storing to their pages.
+    pub fn present_and_former_mappers(&self, file: &File) -> impl Iterator<Item = Rc<OpenFile>> + use<> {
+        self.handles_of(file).into_iter().filter(|opened| opened.access == Access::ReadWrite)
     }
 
     pub fn may_be_mapped_for_writing(&self, ino: Ino) -> bool {

@@ -270,7 +270,9 @@ impl Locks {
         let written = self.save_writes_of(user, locked, is_going).await;
         let is_mapper = |opened: &Rc<OpenFile>| opened.user.is_some_and(|it| it.counts_as(user));
         let mut mapped = self.files.all();
-        mapped.retain(|file| self.files.mappers(file).iter().any(|it| file.ino == locked || is_mapper(it)));
+        mapped.retain(|file| {
+            self.files.present_and_former_mappers(file).any(|it| file.ino == locked || is_mapper(&it))
+        });
         if mapped.is_empty() {
             return written;
         }

@@ -181,7 +181,8 @@ impl Session {
 
     /// See [`Kernel::drain`](crate::Kernel::drain).
     pub async fn collect_stores(&self, ino: Ino) {
-        if self.0.files.may_be_mapped_for_writing(ino) {
+        let files = &self.0.files;
+        if files.file(ino).is_some_and(|file| files.present_and_former_mappers(&file).next().is_some()) {
             self.0.kernel.drain(ino).await;
         }
     }

@@ -3,6 +3,7 @@
 //! It makes one call at a time, so none of them can overtake another. Everybody else only says what is wanted.
 
 use std::rc::Rc;
+use std::time::Duration;
 
 use futures::future::select;
 use larkfs_base::{Instant, MIB};
@@ -13,6 +14,8 @@ use crate::files::buffer::{Batch, COMMIT_DELAY, Stage};
 use crate::files::{Activity, File, Open};
 
 const COMMIT_BYTES: usize = 64 * MIB;
+/// The mark of a released file stays this long, so that the `rename` which ends a save has the disks first.
+const CLEARING_DELAY: Duration = Duration::from_millis(5);
 
 /// What a file's committer should do next.
 enum Step {
@@ -40,6 +43,14 @@ impl Writer {
         loop {
             match self.next_step(file, last_commit) {
                 Step::Acquire(mode) => self.ask_for_token(file, mode).await,
+                Step::Mark(Marking::Clear) if !self.files.is_open_for_writing(file) => {
+                    let is_used = || !self.is_done_with(file) || self.files.has_writes(file.ino);
+                    if host.timeout(CLEARING_DELAY, file.changed.wait_until(is_used)).await.is_err()
+                        && !is_used()
+                    {
+                        self.send_mark(file, Marking::Clear).await;
+                    }
+                }
                 Step::Mark(marking) => self.send_mark(file, marking).await,
                 Step::Merge => self.merge_first(file).await,
                 Step::Truncate(index) => self.truncate_at(file, index).await,

@@ -18,7 +18,7 @@ use crate::files::buffer::Merged;
 use crate::files::edit::Edit;
 use crate::files::stores::{StoredPage, Stores};
 use crate::reader::Plan;
-use crate::{Access, Error, Place, Result};
+use crate::{Error, Place, Result};
 
 /// More than this is compared outside the node's lock.
 const COMPARED_IN_PLACE_BYTES_MAX: usize = 16 * KIB;
@@ -32,7 +32,7 @@ impl Writer {
         assert!(old.as_ref().is_none_or(|old| old.len() == new.len()));
         let (host, file) = (self.session.host(), self.files.file(ino).ok_or(Error::BadHandle)?);
         if !self.files.may_be_mapped_for_writing(ino) {
-            let failed = self.files.handles_of(&file).into_iter().filter(|it| it.access == Access::ReadWrite);
+            let failed = self.files.present_and_former_mappers(&file);
             self.session.fail_next_unlocks(&file, &failed.filter_map(|it| it.user).collect());
             return Err(Error::WritesLost);
         }

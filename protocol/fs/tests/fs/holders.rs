@@ -344,3 +344,19 @@ fn a_lock_that_has_gone_with_its_handle_refuses_nobody_while_its_holders_files_a
     assert_eq!(job.ws[1].run(async move |fs| fs.try_lock(next, WHOLE).await), Err(Refusal::Locked.into()));
     assert_eq!(job.try_elsewhere(WHOLE), Ok(()));
 }
+
+#[test]
+fn an_unlock_fails_for_a_store_to_a_mapping_that_had_failed_before_the_lock_was_taken() {
+    let job @ Job { data_file, locked, .. } = Job::new(21, WHOLE);
+    let mapped =
+        job.ws[4].run(async move |fs| fs.as_user(HOLDER).open(data_file, Access::ReadWrite).await).unwrap();
+    job.ws[4].fill(data_file, mapped).unwrap();
+    let unlock = || job.ws[4].run(async move |fs| fs.unlock(locked, OWNER, WHOLE.range).await);
+    unlock().unwrap();
+    job.ws[4].run(async move |fs| {
+        fs.lose_stores(data_file);
+        fs.as_user(HOLDER).lock(locked, WHOLE, false).await.unwrap();
+    });
+    job.ws[4].kernel.store(data_file, |bytes| bytes[0] = b'1');
+    assert_eq!(unlock(), LOST);
+}
