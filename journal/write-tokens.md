@@ -69,10 +69,22 @@ and no error comes without a fault. Each of 14 rules is left out in turn, and ea
 Its first counterexample was a fault of the model, but pointed to one of the code. A node could get its token back while its kernel still had dirty pages from before a lapse, and lose it again to a recall, which
 does not wait for those. They would then have landed on the next writer's save. Such a recall now strands them again.
 
+## On real nodes
+Each case of `lab/bugs` for these bugs was run once on the new mount, at 85d5a511.
+
+| Bug | Outcome |
+|---|---|
+| L23, L28 | No late write in nine cases. In `live_stores_beside_one_that_exits`, an overtaken absentee's `close` fails, as the contract now says. |
+| H25 | 149 MiB after 10 s of two machines storing, where 316 are allowed. |
+| B12 | 247 MiB beside a mapping of 120 MiB, where it had been 346. Its other two loads were not measured. |
+| W30, W33 | Not shown. `close` moved the change time by 0 ns. |
+| L30 | No unlock succeeded after a dropped store. But an unlock on a full cluster fences its user's unsaved mappings, so their programs get `SIGBUS`, and the scripts that wait for those programs fail. |
+| L49, W19 | They show. See below. |
+
 ## What is left
 - **B9.** No request says whether a page has been stored to. So a file that a dead machine had open `O_RDWR`, or had written and not closed, replaces no other until it is touched.
 - **L49.** A write that outlasts its descriptor's `close` can no longer land on a save, and leaves a mark if it is lost. But Linux sends nothing that an exit waits for after it.
-- **W19.** After a refused `rename`, the node refuses for ten seconds to empty the target while the part is open. That stops `shutil.move`. A plain `cp` of the part is a read like any other.
+- **W19.** After a refused `rename`, the node refuses for ten seconds to empty the target while the part is open. That stops `shutil.move`. A plain `cp` of the part is a read like any other, and by the contract a part can be moved to a free name.
 
 ## The old client's tests
 They run on the new client, with the same seeds and limits, except for these.
