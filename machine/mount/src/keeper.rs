@@ -61,14 +61,14 @@ pub fn keeper() -> io::Result<()> {
     shared.keeper_due.set(now());
     shared.keeper.store(process::id(), SeqCst);
     while shared.keeper.load(SeqCst) == process::id() {
-        let successor = connection.accept().ok();
-        if let Some((number, _)) =
-            node.take_if(|(_, link)| successor.is_some() || hangs_up_within(link, Duration::ZERO))
+        if let Some((number, _)) = node.take_if(|(_, link)| hangs_up_within(link, Duration::ZERO))
             && number == shared.nodes.load(SeqCst)
         {
             note_end_of_node(shared);
         }
-        if let Some(link) = successor {
+        if node.is_none()
+            && let Ok(link) = connection.accept()
+        {
             note_end_of_node(shared);
             let (_, link) = node.insert((shared.nodes.fetch_add(1, SeqCst) + 1, link));
             let _or_it_mounts_afresh = connection.send(link);
@@ -99,7 +99,8 @@ pub fn keeper() -> io::Result<()> {
         let due = shared.deadline().filter(|_| is_swept).unwrap_or(now() + interval);
         shared.keeper_due.set(due);
         alarm.set(due);
-        let mut sources = vec![alarm.as_fd(), connection.listener.as_fd(), connection.keepers_bell.0.as_fd()];
+        let mut sources = vec![alarm.as_fd(), connection.keepers_bell.0.as_fd()];
+        sources.extend(node.is_none().then(|| connection.listener.as_fd()));
         sources.extend(can_collect.then(|| connection.device.0.as_fd()));
         let mut events = Vec::from_iter(sources.iter().map(|source| PollFd::new(source, PollFlags::IN)));
         let may_end = node.iter().map(|(_, link)| link).chain((!has_ended).then_some(&*connection.device.0));

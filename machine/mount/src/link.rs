@@ -47,7 +47,7 @@ pub(crate) fn keep_keeper(
         } else if has_ended || time_left().is_zero() {
             tracing::warn!("the mount's keeper has been killed or frozen; starting another");
             match start_keeper(&connection) {
-                Ok(new) => link = new,
+                Ok(new) => let_go(std::mem::replace(&mut link, new)),
                 Err(error) => {
                     tracing::error!(%error, "cannot start a keeper");
                     thread::sleep(LATENESS_MAX);
@@ -86,10 +86,18 @@ fn start_keeper(connection: &Connection) -> io::Result<OwnedFd> {
     let began = RunningTime::now();
     while connection.shared.keeper.load(SeqCst) == former {
         if hangs_up_within(&link, START_LOOK_INTERVAL) || began.elapsed() > START_TIME_MAX {
+            let_go(link);
             return Err(io::Error::other("`larkfs keeper` has not started"));
         }
     }
     Ok(link)
+}
+
+/// A keeper that saw its link close would take the node for dead, and its requests for orphans.
+fn let_go(link: OwnedFd) {
+    if !hangs_up_within(&link, Duration::ZERO) {
+        std::mem::forget(link);
+    }
 }
 
 pub(crate) fn hangs_up_within(link: &OwnedFd, time: Duration) -> bool {
