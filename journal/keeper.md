@@ -33,6 +33,20 @@ and gives its place up only before a request of 128 KiB or more.
 The keeper answers write-backs itself, or a dirty page could not be dropped. My first plan had a separate thread adopt the spool. That loses data: a reader that is frozen just after reading a write-back is overtaken
 by the `RELEASE` that the keeper's answer led to. So the reader takes the spool, and sorts its own request into it.
 
+## What the wire costs
+Milliseconds for 50 MiB: median and range of five alternate runs, on three nodes of a debug build that shared four cores. The host's load was about 150, so only the ratios mean anything.
+
+| | Old mount | New mount |
+|---|---|---|
+| Save in 4 KiB calls | 459 (389 to 560) | 569 (549 to 639) |
+| In 8 KiB calls, `O_RDWR` | 367 (241 to 423) | 443 (402 to 482) |
+| In 1 MiB calls | 266 (247 to 305) | 243 (216 to 268) |
+| In 1 MiB calls, `O_RDWR` | 227 (198 to 289) | 267 (254 to 318) |
+| Cold read in 8 KiB calls | 254 (243 to 323) | 158 (127 to 169) |
+| Cold read in 1 MiB calls | 120 (71 to 135) | 194 (175 to 212) |
+
+Small writes are a fifth slower, probably because the old mount answered them without the baton. Large cached calls have one more copy, through the kernel's pages.
+
 ## The sweep
 A drop stops at a locked page. Failing the fills that hold them would give `SIGBUS`. Halving blindly, as one prototype did, needs a thread for each locked page, and a read ahead locks 1,024.
 So the sweep goes round the ranges that the slots name, and halves only for a lock that nobody names.
