@@ -73,6 +73,8 @@ def guard_is_stopped_while_it_holds_programs(cluster, a, b, c):
     programs = lookers(a, b)
     common.run("larkfs", "before-sleep", cluster.mounts[0])
     [os.kill(it, signal.SIGSTOP) for it in guards(cluster)], change(b), [it.go() for it in programs]
+    if common.IS_NEW_MOUNT:
+        time.sleep(1), common.run("larkfs", "after-sleep", cluster.mounts[0])
     return verdict(programs)
 
 
@@ -103,6 +105,10 @@ def killed_with_its_guard(cluster, a, b, is_reserve_killed):
     if reserves:
         reserves[0].wait(30) and start().wait(30), connection.close()
     change(b), [it.go() for it in programs]
+    if common.IS_NEW_MOUNT:
+        # The looks wait for the next node, and must then be right.
+        time.sleep(1), cluster.start(0)
+        return verdict(programs)
     outcome = verdict(programs, may_fail=True)
     cluster.processes[0].wait(), cluster.start(0), cluster.wait(lambda: cluster.is_mounted(0))
     return outcome
