@@ -334,14 +334,15 @@ class Gust(Worker):
             self.close(fd)
 
     def as_user(self, user, function, *args):
-        LIBC.setfsuid(user)
+        own = os.geteuid()
+        storm.take_own_user(0), LIBC.setfsuid(user)
         try:
             self.call(function, *args, expect=[errno.EACCES, errno.EPERM])
             return True
         except PermissionError:
             return False
         finally:
-            LIBC.setfsuid(0)
+            LIBC.setfsuid(0), own and storm.take_own_user(own)
 
     def look_register(self, kind, writer, slot, how=None):
         rng, name, call = self.rng, f"regs/{slot}", self.call
@@ -567,6 +568,8 @@ class Gust(Worker):
                     self.lie_in_wait()
                     proof = now()
                     self.call(pread, fd, size, start)
+                    if os.environ.get("LARKFS_NEW_MOUNT") == "true":
+                        self.call(os.pwrite, fd, bytes(1), start), self.call(os.fsync, fd)
                     record["until"] = proof
                     self.call(fcntl.lockf, fd, fcntl.LOCK_UN, size, start)
                 except BlockingIOError:
