@@ -76,7 +76,7 @@ impl Metadata {
     }
 
     pub async fn getattr_afresh(&self, dir: Ino) -> Result<Attr> {
-        if !self.is_founded().await {
+        if !self.session.is_founded().await {
             return self.getattr(dir).await;
         }
         Ok(inode_in(self.session.ask(Query::Inode { ino: dir, from: 0, purpose: Purpose::Look }).await, dir)?
@@ -140,7 +140,7 @@ impl Metadata {
 
     /// The inode at some instant during this call, with the extents at `offset` if that is given.
     pub async fn inode(&self, ino: Ino, offset: Option<u64>) -> Result<Rc<InodeView>> {
-        if !self.is_founded().await {
+        if !self.session.is_founded().await {
             return if ino == Ino::ROOT { Ok(Rc::new(unborn_root())) } else { Err(Refusal::Stale.into()) };
         }
         if let Some(view) = self.session.cached_inode(ino, offset) {
@@ -158,7 +158,7 @@ impl Metadata {
 
     /// With the attributes of what it leads to, if they came in the same answer.
     pub async fn entry(&self, dir: Ino, name: &Name) -> Result<(Option<Entry>, Option<Attr>)> {
-        if !self.is_founded().await {
+        if !self.session.is_founded().await {
             return Ok((None, None));
         }
         if let Some(entry) = self.session.cached_entry(dir, name) {
@@ -193,7 +193,7 @@ impl Metadata {
     }
 
     pub async fn page(&self, dir: Ino, after: Option<&Name>) -> Result<Page> {
-        if !self.is_founded().await {
+        if !self.session.is_founded().await {
             return Ok((Vec::new(), true));
         }
         let query = || Query::List { dir, after: after.cloned(), inodes: true };
@@ -205,13 +205,6 @@ impl Metadata {
                 _ => Err(Refusal::Invalid.into()),
             },
         }
-    }
-
-    /// Waits out a lapse, after which the cache may well have the answer. False if the cluster has
-    /// no shards yet.
-    async fn is_founded(&self) -> bool {
-        self.session.wait_for_lease().await;
-        self.session.has_shards()
     }
 
     /// What `look` finds in the cache, or failing that the answer to a query made for this caller.

@@ -33,6 +33,7 @@ impl Vfs {
                 timeout: Duration::ZERO,
             });
         }
+        self.moves.await_before_retry(&self.host, origin.thread).await;
         let mut attr = self.present_attr(vnode).await?;
         fh.and_then(|_| self.pages.of(vnode)).inspect(|pages| pages.padding.note_reader(origin.thread));
         if attr.kind == Kind::Directory {

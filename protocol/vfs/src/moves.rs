@@ -32,6 +32,7 @@ const LOOKS_AT_ONCE: usize = 32;
 const TRIES_MAX: u32 = 16;
 const FIRST_PAUSE: Duration = Duration::from_millis(1);
 const STANDOFF_TIME: Duration = Duration::from_millis(100);
+const RETRY_WAIT_MAX: Duration = Duration::from_secs(1);
 const PATH_NAMES_MAX: usize = 2048;
 const NAMES_PER_STEP: usize = 1024;
 
@@ -43,6 +44,8 @@ pub(crate) struct Moves {
     awaited: RefCell<Vec<Vnode>>,
     /// The directory that this node is itself moving to another parent.
     own: Cell<Option<Vnode>>,
+    /// The threads whose own lookups may have failed to move one of them.
+    finders: RefCell<BTreeMap<u32, Vnode>>,
     ended: Signal,
 }
 
@@ -66,6 +69,19 @@ impl Moves {
         while host.timeout(STANDOFF_TIME, self.ended.wait_until(|| !self.is_following(dir))).await.is_err()
             && std::mem::replace(&mut own, self.own.get()).is_none_or(|it| own != Some(it))
         {}
+    }
+
+    /// Returns whether the directory is being followed.
+    pub fn note_finder(&self, dir: Vnode, thread: u32) -> bool {
+        self.finders.borrow_mut().extend(self.is_following(dir).then_some((thread, dir)));
+        self.is_following(dir)
+    }
+
+    /// If a walk has failed to move a directory, Linux repeats it only once. So that waits, before it takes any lock.
+    pub async fn await_before_retry(&self, host: &Host, thread: u32) {
+        let Some(dir) = self.finders.borrow_mut().remove(&thread) else { return };
+        let _or_it_has_a_lock =
+            host.timeout(RETRY_WAIT_MAX, self.ended.wait_until(|| !self.is_following(dir))).await;
     }
 
     /// For a program here, which may have a lock that the move needs.
@@ -125,6 +141,7 @@ impl Vfs {
             }
         }
         self.moves.followed.borrow_mut().remove(&dir);
+        self.moves.finders.borrow_mut().retain(|_, it| *it != dir);
         self.moves.ended.notify();
     }
 

@@ -23,6 +23,7 @@ impl Vfs {
             Some(Errand::Move(moved)) => return Ok(self.find_for_move(&place, *moved)),
             Some(errand) => return Box::pin(self.confirm(errand, &place)).await.map(Lookup::Found),
         }
+        self.moves.await_before_retry(&self.host, origin.thread).await;
         let Some((attr, role)) = self.find(origin, &place).await? else {
             self.note_replaced(origin, &place, None);
             self.last_lookups.note(origin.thread, Found { place, given: None, names_version: 0 });
@@ -31,6 +32,9 @@ impl Vfs {
         let vnode = self.give(origin, &place, &attr, role)?;
         self.show(vnode, &attr);
         self.note_sighting(vnode);
+        if origin.errand.is_none() && self.moves.note_finder(vnode, origin.thread) {
+            self.gates.shut(dir..=dir);
+        }
         self.last_lookups.note(
             origin.thread,
             Found { place, given: Some((vnode, attr.rights_version)), names_version: attr.names_version },
@@ -96,6 +100,7 @@ impl Vfs {
         if earlier.as_ref() == Some(place) && self.vnodes.occupant(place) == Some(vnode) {
             return Ok(vnode);
         }
+        let may_be_elsewhere = earlier.is_some() || self.vnodes.with(vnode, |known| known.has_other_names);
         self.note_replaced(origin, place, Some(vnode));
         self.vnodes.set_place(vnode, Some(place.clone()));
         self.vnodes.with(vnode, |known| {
@@ -109,8 +114,10 @@ impl Vfs {
         if is_directory {
             self.lapses.note_named(vnode, true);
             // The kernel may fail to move it.
-            if origin.errand.is_none() && (earlier.is_some() || role == Role::Double) {
-                self.follow_soon(Vnode::new(attr.ino, 0));
+            match role {
+                Role::Double => self.follow_soon(Vnode::new(attr.ino, 0)),
+                _ if may_be_elsewhere && origin.errand.is_none() => self.follow(vnode, None),
+                _ => {}
             }
         }
         Ok(vnode)

@@ -5,6 +5,7 @@
 
 use std::any::Any;
 use std::cell::OnceCell;
+use std::collections::BTreeSet;
 use std::rc::{Rc, Weak};
 use std::time::Duration;
 
@@ -36,11 +37,12 @@ impl Recalls {
     fn briefly<F: Future<Output = ()> + 'static>(
         &self,
         ino: Ino,
-        work: impl FnOnce(Rc<Vfs>, Vnode) -> F,
+        work: impl Fn(Rc<Vfs>, Vnode) -> F,
     ) -> Forgetting {
-        let work = self.vfs().and_then(|vfs| {
-            let vnode = vfs.vnodes.current(ino)?;
-            Some((vfs.host.clone(), vfs.detach(work(vfs.clone(), vnode))))
+        let work = self.vfs().map(|vfs| {
+            let open = vfs.pages.all_of(ino).into_iter().map(|pages| pages.vnode());
+            let vnodes = BTreeSet::from_iter(open.chain(vfs.vnodes.current(ino)));
+            (vfs.host.clone(), join_all(vnodes.into_iter().map(|it| vfs.detach(work(vfs.clone(), it)))))
         });
         Box::pin(async move {
             if let Some((host, work)) = work {
@@ -134,9 +136,9 @@ impl larkfs_fs::Kernel for Recalls {
     }
 
     fn relocate(&self, dir: Ino, moved_to: Option<(Ino, Name)>) -> Forgetting {
-        self.briefly(dir, async |vfs, dir| {
-            vfs.follow(dir, moved_to.map(|(_, name)| name));
-            let _ = vfs.host.timeout(WAIT_MAX, vfs.moves.followed(&vfs.host, dir)).await;
+        self.briefly(dir, |vfs, dir| {
+            vfs.follow(dir, moved_to.clone().map(|(_, name)| name));
+            async move { _ = vfs.host.timeout(WAIT_MAX, vfs.moves.followed(&vfs.host, dir)).await }
         })
     }
 

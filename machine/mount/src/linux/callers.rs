@@ -59,7 +59,7 @@ impl Credentials {
         if !is_same_user && (!is_ring_worker || origin.uid == 0) {
             return None;
         }
-        let set = |name| Some(CapabilitySet::from_bits_retain(if is_same_user { mask(name)? } else { 0 }));
+        let set = |name| mask(name).map(CapabilitySet::from_bits_retain);
         let (effective, permitted) = (set("CapEff:")?, set("CapPrm:")?);
         let namespace = |thread: &str| fs::read_link(format!("/proc/{thread}/ns/user")).ok();
         let id_map = |name| Some(ranges(&read(origin.thread, name)?));

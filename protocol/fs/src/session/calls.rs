@@ -120,11 +120,18 @@ impl Session {
         !self.0.view.map().shards.is_empty()
     }
 
+    /// Waits out a lapse. False if the cluster has no shards yet. A node that has just started can have a lease before it
+    /// has any map.
+    pub async fn is_founded(&self) -> bool {
+        self.wait_for_lease().await;
+        self.0.view.map_changed().wait_until(|| self.0.view.map().version > 0).await;
+        self.has_shards()
+    }
+
     pub async fn require_shards(&self) -> Result<()> {
-        if self.has_shards() {
+        if self.has_shards() || self.is_founded().await {
             return Ok(());
         }
-        self.wait_for_lease().await;
         self.0.view.map_wanted().notify();
         let founded = self.0.view.map_changed().wait_until(|| self.has_shards());
         self.host().timeout(FIRST_SHARDS_WAIT, founded).await.map_err(|_| Error::TooFewNodes)
