@@ -82,7 +82,11 @@ impl Linux {
 
 impl Kernel for Linux {
     fn abilities(&self) -> Abilities {
-        Abilities { runs_errands: true, maps_direct_files: self.settings.is_recent }
+        Abilities {
+            runs_errands: true,
+            maps_direct_files: self.settings.is_recent,
+            advances_direct_files: true,
+        }
     }
 
     fn expire(&self, vnode: Vnode) -> bool {

@@ -42,7 +42,9 @@ impl Linux {
             root.is_some() && capabilities(None)?.effective.contains(CapabilitySet::DAC_READ_SEARCH);
         let root = root.map_or_else(|| std::fs::File::open("/").map(OwnedFd::from), Ok)?;
         let errands = Errands::start(baton, device.as_fd(), root)?;
-        let abilities = Abilities { runs_errands, maps_direct_files };
+        // This setting came with the release that sent all such calls by way of asynchronous direct I/O.
+        let advances_direct_files = !std::path::Path::new("/proc/sys/fs/fuse/max_pages_limit").exists();
+        let abilities = Abilities { runs_errands, maps_direct_files, advances_direct_files };
         Ok(Linux {
             host: host.clone(),
             device,

@@ -105,8 +105,11 @@ impl Metadata {
         let Open { file, .. } = &self.files.count_open(ino);
         loop {
             let commits = file.commits.get();
-            let attr = self.inode(ino, None).await?.attr;
+            let mut attr = self.inode(ino, None).await?.attr;
             if file.commits.get() == commits {
+                // The size may already include the appends of a commit that has no answer yet.
+                let without_those = attr.size.saturating_sub(file.buffer.borrow().sent_append_bytes());
+                attr.size = without_those.max(attr.size.min(file.tenure.committed_size()));
                 return Ok(self.counting_writes(file, attr));
             }
         }

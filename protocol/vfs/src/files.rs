@@ -155,6 +155,8 @@ impl Vfs {
     fn open_reply(&self, vnode: Vnode, fh: Fh, handle: Handle, flags: OpenFlags) -> OpenReply {
         let pages = self.pages.of(vnode).expect("it has a handle");
         let direct_io = match flags.access {
+            // Each write through io_uring would overwrite the one before.
+            AccessMode::WriteOnly if !flags.append && !self.kernel.abilities().advances_direct_files => false,
             // A direct write would take the last page from a reader here, and each growth would have to wait for that.
             // But the kernel splits a cached append.
             AccessMode::WriteOnly => flags.append || !pages.padding.has_cached_handle(),

@@ -56,6 +56,8 @@ pub struct Abilities {
     pub runs_errands: bool,
     /// A handle with direct I/O can be mapped, as from Linux 6.6.
     pub maps_direct_files: bool,
+    /// A call through io_uring advances the position of such a handle, as before Linux 6.13.
+    pub advances_direct_files: bool,
 }
 
 /// No method calls back into [`Vfs`](crate::Vfs) before it returns. Those that are no notices open their vnode by handle,

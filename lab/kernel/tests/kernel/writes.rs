@@ -8,7 +8,7 @@ use larkfs_kernel::{Program, Settings};
 use larkfs_vfs::{AccessMode, AllocateMode, OpenFlags};
 use larkfs_world::World;
 
-use crate::cluster::{Workstation, cluster_with, flags};
+use crate::cluster::{Workstation, cluster, cluster_with, flags};
 
 const PROGRAMS: usize = 6;
 const MACHINES: usize = 3;
@@ -149,4 +149,20 @@ fn a_store_is_in_every_mapping_once_it_is_saved() {
             }
         })
     })
+}
+
+#[test]
+fn the_pages_that_a_write_only_handle_has_left_are_recalled_too() {
+    let (_world, [here, there, ..]) = cluster();
+    here.save("scene", []);
+    let writer = here.run(async |it| {
+        let reader = it.open("scene", OpenFlags::default()).await.unwrap();
+        let writer = it.open("scene", flags(AccessMode::WriteOnly)).await.unwrap();
+        reader.close().await.unwrap();
+        writer.write(0, vec![1; 8192]).await.unwrap();
+        writer
+    });
+    there.overwrite("scene", [2; 8192]);
+    assert_eq!(here.on(&here.open("scene"), async |it| it.load(0, 1).await).unwrap(), [2]);
+    drop(writer);
 }

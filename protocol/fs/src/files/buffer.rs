@@ -251,6 +251,11 @@ impl Buffer {
         self.open_batch().is_some_and(|batch| batch.awaits_piece_until.is_some() && ends_with_append(batch))
     }
 
+    pub fn sent_append_bytes(&self) -> u64 {
+        let sent = self.accepted().take_while(|batch| batch.sent).flat_map(|batch| &batch.edits);
+        sent.filter(|edit| edit.is_append()).map(|edit| edit.bytes() as u64).sum()
+    }
+
     pub fn sent_count(&self) -> usize {
         self.batches.iter().take_while(|batch| batch.sent).count()
     }
