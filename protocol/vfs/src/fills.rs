@@ -69,6 +69,9 @@ impl Vfs {
                 self.host.sleep(STUCK_AFTER / 10).await;
                 continue;
             }
+            if pages.writing.stores.have_come() {
+                self.client.check(handle)?;
+            }
             if self.vnodes.with(vnode, |known| known.role == Role::Retired) {
                 return Err(Error::Unusable);
             }

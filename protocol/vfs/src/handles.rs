@@ -7,7 +7,7 @@ use larkfs_fs::{Client, Handle};
 
 use crate::ids::{Fh, Vnode};
 use crate::notes::{Note, Noted, Notes};
-use crate::types::{OpenFlags, OpenHandle};
+use crate::types::{AccessMode, OpenFlags, OpenHandle};
 
 pub(crate) struct Handles {
     client: Client,
@@ -40,6 +40,13 @@ impl Handles {
 
     pub fn vnode(&self, fh: Fh) -> Option<Vnode> {
         self.open.borrow().get(&fh).map(|(open, _)| open.vnode)
+    }
+
+    pub fn has_reader(&self, vnode: Vnode) -> bool {
+        self.open
+            .borrow()
+            .values()
+            .any(|(open, _)| open.vnode == vnode && open.flags.access == AccessMode::ReadOnly)
     }
 
     pub fn remove(&self, fh: Fh) {

@@ -418,6 +418,7 @@ impl Vfs {
     pub(crate) fn note_growth(&self, vnode: Vnode, end: u64) {
         self.note_outgrown(vnode);
         self.errands.give_up_refreshing_below(vnode, end);
+        self.pages.of(vnode).inspect(|pages| pages.writing.former_ends.note_growth(end));
         self.vnodes
             .get(vnode, |known| known.sizes = end.max(*known.sizes.start())..=end.max(*known.sizes.end()));
     }

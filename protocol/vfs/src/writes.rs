@@ -116,10 +116,10 @@ impl Vfs {
             if is_cached {
                 self.allow_for_sweep(vnode, len.next_multiple_of(PAGE_BYTES)).await?;
             }
+            self.client.wait_for_room(handle, data.len()).await?;
             let place = self.place(origin, &pages, handle, &aim, flags.append).await?;
             let may_go_on = self.may_go_on(origin, &aim, place, flags).await;
             pages.writing.pauses.has_had_pieces.update(|has| has || may_go_on);
-            self.client.wait_for_room(handle, data.len()).await?;
             match place {
                 Place::End if self.client.is_amid_append(vnode.ino()) => {}
                 Place::End if flags.direct && !may_go_on => {

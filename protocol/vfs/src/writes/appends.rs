@@ -20,11 +20,13 @@ use crate::pages::FilePages;
 use crate::types::Origin;
 use crate::vfs::Vfs;
 
+type Sizes = RefCell<Vec<RangeInclusive<u64>>>;
+
 /// Sizes that the kernel no longer has, and by which a call that has the inode's lock may still go.
 #[derive(Default)]
 pub(crate) struct FormerEnds {
-    /// Each is shared for as long as the kernel may still have it.
-    sizes: RefCell<Vec<Rc<RangeInclusive<u64>>>>,
+    /// For each resizing, those that the kernel has had during it. They are shared until it has ended.
+    sizes: RefCell<Vec<Rc<Sizes>>>,
     /// Where the last append would go on, if the kernel has split it, and its thread.
     next_piece: Cell<Option<(u64, u32)>>,
     /// [`Lapses::count`](crate::lapses::Lapses::count) when no call was going by an old size.
@@ -42,6 +44,10 @@ impl FormerEnds {
             self.is_locked.set(false);
             self.sizes.borrow_mut().retain(|it| Rc::strong_count(it) > 1);
         })
+    }
+
+    pub fn note_growth(&self, end: u64) {
+        self.sizes.borrow().iter().for_each(|sizes| sizes.borrow_mut().push(end..=end));
     }
 
     /// Waits until no call that begins from now on is in doubt.
@@ -104,7 +110,7 @@ impl Vfs {
         let is_present = sizes.contains(&offset)
             && (sizes.start() == sizes.end()
                 || self.kernel.peek(pages.vnode()).await.is_none_or(|it| it.size == offset));
-        is_present || former.borrow().iter().any(|it| it.contains(&offset))
+        is_present || former.borrow().iter().any(|sizes| sizes.borrow().iter().any(|it| it.contains(&offset)))
     }
 
     async fn is_end(&self, pages: &FilePages, handle: Handle, offset: u64) -> Result<bool> {
@@ -129,7 +135,7 @@ impl Vfs {
 
     /// The node may change the kernel's size, without the inode's lock, until the result is dropped.
     pub(crate) fn begin_resizing(&self, pages: Rc<FilePages>, sizes: RangeInclusive<u64>) -> impl Drop {
-        let sizes = Rc::new(sizes);
+        let sizes = Rc::new(RefCell::new(vec![sizes]));
         pages.writing.former_ends.sizes.borrow_mut().push(sizes.clone());
         scopeguard::guard(sizes, move |sizes| {
             let (vnode, sizes) = (pages.vnode(), Rc::downgrade(&sizes));

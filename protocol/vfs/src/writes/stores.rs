@@ -69,6 +69,11 @@ impl Stores {
         self.mappers.borrow_mut().entry(fh).and_modify(|mapper| *mapper = Mapper::Lingering.max(*mapper));
     }
 
+    /// Whether a mapping is known to have been stored to.
+    pub fn have_come(&self) -> bool {
+        self.noted.borrow().is_some()
+    }
+
     /// Whether the client lacks a write-back that may have been answered.
     pub fn are_waiting(&self) -> bool {
         self.taken.get() < self.arrived.get()
@@ -118,7 +123,7 @@ impl Vfs {
         let stores = &pages.writing.stores;
         let (number, ignored) = (stores.count(&stores.arrived), stores.ignored.borrow().clone());
         scopeguard::defer!(_ = stores.count(&stores.answered));
-        if stores.noted.borrow().is_none() {
+        if !stores.have_come() {
             self.note_stored_to(&pages, false);
         }
         let must_save = stores.mappers.borrow().values().any(|&mapper| mapper != Mapper::Open);
@@ -289,12 +294,14 @@ impl Vfs {
 
     /// The file's unsaved writes have been dropped, so the kernel's pages and size are false.
     ///
-    /// A program that has stored to a mapping can be told so only by `SIGBUS`. So such a vnode is retired: none of its pages
-    /// is filled again, and whoever opens the file gets another.
+    /// A program that has stored to a mapping can be told so only by `SIGBUS`, so its fills fail. Its further stores
+    /// would fail every other program that maps the vnode. So unless that has readers too, it is retired, and whoever opens
+    /// the file gets another.
     pub(crate) fn fence(&self, ino: Ino) {
         for pages in self.pages.all_of(ino) {
             let (vfs, vnode) = (self.shared(), pages.vnode());
-            if pages.may_have_stores() && pages.writing.stores.noted.borrow().is_some() {
+            if pages.may_have_stores() && pages.writing.stores.have_come() && !self.handles.has_reader(vnode)
+            {
                 self.note_stored_to(&pages, true);
             }
             let swept = self.sweep_with_stores(&pages, WHOLE_FILE);
