@@ -21,6 +21,7 @@ impl From<larkfs_vfs::Error> for Failure {
             larkfs_vfs::Error::Fs(error) => error.into(),
             larkfs_vfs::Error::Unsupported => Failure(Errno::OPNOTSUPP),
             larkfs_vfs::Error::Interrupted => Failure(Errno::INTR),
+            larkfs_vfs::Error::OutOfMemory => Failure(Errno::NOMEM),
             larkfs_vfs::Error::TryAgain => Failure(Errno::AGAIN),
             larkfs_vfs::Error::TextBusy => Failure(Errno::TXTBSY),
             larkfs_vfs::Error::OverQuota => Failure(Errno::DQUOT),

@@ -23,7 +23,7 @@ use larkfs_meta::{LockOwner, Token, WriteMode};
 use self::buffer::{Buffer, COMMIT_DELAY};
 use self::edit::Edit;
 use self::held_locks::HeldLocks;
-pub(crate) use self::held_locks::{Holding, Sharer};
+pub(crate) use self::held_locks::{Holding, SQLITE_PRESENCE_BYTE, Sharer, is_of_presence};
 use self::log_frames::LogFrames;
 pub(crate) use self::tenure::Activity;
 use self::tenure::Tenure;
@@ -284,6 +284,8 @@ pub(crate) struct OpenFile {
     pub locker: Cell<Option<LockOwner>>,
     /// Whom its program found when it last asked whether a database that shares memory had other users.
     pub found_user: Cell<Option<Sharer>>,
+    /// The file's version when its user's hold on such a database fell into doubt.
+    pub snapshot: Cell<Option<u64>>,
     pub log_frames: RefCell<LogFrames>,
     /// Why writes that it may have made were given up. Every later write, `fsync` and `close` fails.
     pub failure: Cell<Option<Error>>,
@@ -429,6 +431,7 @@ impl OpenFiles {
             user,
             locker: Cell::new(None),
             found_user: Cell::new(None),
+            snapshot: Cell::new(None),
             log_frames: RefCell::default(),
             failure: Cell::new(None),
             failure_reported: Cell::new(false),

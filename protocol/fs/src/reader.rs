@@ -98,6 +98,7 @@ impl Reader {
 
     pub async fn read(&self, handle: Handle, offset: u64, len: usize) -> Result<Rope> {
         let opened = self.files.opened(handle)?;
+        self.check_snapshot(&opened).await?;
         self.place_appends(opened.file(), offset.saturating_add(len as u64)).await?;
         self.read_as(Destination::Caller, &opened, offset, len).await
     }
@@ -138,6 +139,21 @@ impl Reader {
             }
             at = at.max(view.mapped.end);
         }
+    }
+
+    /// A reader of a database that shares memory makes no call that could tell it of a lost lock. It would take newer pages
+    /// for those of its snapshot, so it must not read a file that has changed.
+    async fn check_snapshot(&self, opened: &OpenFile) -> Result<()> {
+        let Some(version) = opened.snapshot.get() else { return Ok(()) };
+        self.session.await_locks(None, &opened.user.into_iter().collect()).await;
+        match self.session.check_user(opened.user) {
+            Err(lost) if self.metadata.inode(opened.file().ino, None).await?.attr.version > version => {
+                return Err(lost);
+            }
+            Err(_) => {}
+            Ok(()) => opened.snapshot.set(None),
+        }
+        Ok(())
     }
 
     /// Only the manager knows where appends land, so they are committed before they are read. If they

@@ -131,9 +131,13 @@ impl Writer {
         if data.is_empty() {
             return Ok(());
         }
-        let ends_commit =
-            matches!(place, Place::At(offset) if opened.log_frames.borrow_mut().note_write(offset, &data));
-        self.check_space(&file)?;
+        let ends_commit = matches!(place, Place::At(offset) if opened.log_frames.borrow_mut().note_write(offset, &data, saving == Saving::WithNext));
+        // The pieces of an append are saved together or not at all, even on a cluster that is nearly full.
+        let is_later_piece = place == Place::End && file.buffer.borrow_mut().is_amid_append();
+        let is_piece = is_later_piece || place == Place::End && saving == Saving::WithNext;
+        if !is_later_piece {
+            self.check_space(&file)?;
+        }
         let charge = self.charge(&file, place, &data);
         let room = match self.dirty.bytes.try_take(charge).or(set_aside) {
             Some(room) => Some(room),
@@ -145,7 +149,10 @@ impl Writer {
             self.acquire_write(handle, WriteMode::Append).await?;
         }
         let edit = Edit::Put(place, data.into());
-        if saving == Saving::Now || ends_commit || !self.may_buffer() {
+        if saving == Saving::Now
+            || ends_commit
+            || if is_piece { self.is_stopping() } else { !self.may_buffer() }
+        {
             self.traffic.count("client_written_bytes", file.ino, edit.bytes());
             self.commit_or_take_back(&file, Call::default(), opened.user, [edit], room, revoke).await?;
             return Ok(());

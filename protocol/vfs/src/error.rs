@@ -12,6 +12,9 @@ pub enum Error {
     /// `EINTR`.
     #[error("the call was given up, and has done nothing")]
     Interrupted,
+    /// `ENOMEM`.
+    #[error("too many of this user's writes are waiting")]
+    OutOfMemory,
     /// `EAGAIN`.
     #[error("the call has done nothing, and may succeed if it is made again")]
     TryAgain,

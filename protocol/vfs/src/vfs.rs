@@ -25,6 +25,7 @@ use crate::renames::LastLookups;
 use crate::settling::Settling;
 use crate::slow_files::Ranks;
 use crate::vnodes::Vnodes;
+use crate::writes::WaitingWrites;
 
 /// The file system, as one kernel sees it.
 pub struct Vfs {
@@ -45,6 +46,7 @@ pub struct Vfs {
     pub(crate) executables: Executables,
     pub(crate) ranks: RefCell<Ranks>,
     pub(crate) recovery: Recovery,
+    pub(crate) waiting_writes: WaitingWrites,
     this: Weak<Vfs>,
 }
 
@@ -75,6 +77,7 @@ impl Vfs {
             executables: Executables::default(),
             ranks: RefCell::default(),
             recovery: Recovery::default(),
+            waiting_writes: WaitingWrites::default(),
             client,
             kernel,
             lapses,

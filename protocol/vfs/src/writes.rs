@@ -15,6 +15,8 @@ mod originals;
 mod pauses;
 mod stores;
 
+use std::cell::RefCell;
+use std::collections::BTreeMap;
 use std::ops::Range;
 use std::pin::pin;
 use std::rc::Rc;
@@ -75,6 +77,29 @@ pub(crate) struct Writing {
     pub stores: Stores,
 }
 
+/// The bytes of each user's unanswered writes. The node cannot leave them in the kernel, whose one queue would stop.
+#[derive(Default)]
+pub(crate) struct WaitingWrites(RefCell<BTreeMap<u32, u64>>);
+
+impl WaitingWrites {
+    const BYTES_PER_USER_MAX: u64 = 512 << 20;
+    /// A write that is no longer than this takes less memory than its thread does.
+    const UNCOUNTED_BYTES_MAX: u64 = 16 << 10;
+
+    fn count(&self, account: u32, bytes: u64) -> Result<Option<impl Drop>> {
+        if bytes <= Self::UNCOUNTED_BYTES_MAX {
+            return Ok(None);
+        }
+        match self.0.borrow_mut().entry(account).or_default() {
+            sum if *sum >= Self::BYTES_PER_USER_MAX => return Err(Error::OutOfMemory),
+            sum => *sum += bytes,
+        }
+        Ok(Some(scopeguard::guard((), move |()| {
+            _ = self.0.borrow_mut().entry(account).and_modify(|sum| *sum -= bytes)
+        })))
+    }
+}
+
 /// Lets one task go at a time, in the order of asking.
 struct Turns(Budget);
 
@@ -111,6 +136,7 @@ impl Vfs {
         let unanswered = scopeguard::guard((), |()| self.host.spawn(pages.sweep(aim.clone())));
         let (mut stale, mut _overwriting) = (is_cached.then(|| aim.clone()), None);
         let written = async {
+            let _counted = self.waiting_writes.count(self.kernel.account(origin.uid), len)?;
             self.check_quota(vnode, OPEN_FILE_GRACE).await?;
             let handle = self.handle_for_change(&pages, fh).await?;
             if is_cached {

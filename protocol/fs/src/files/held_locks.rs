@@ -11,7 +11,7 @@ use std::collections::BTreeMap;
 use std::ops::Range;
 
 use larkfs_base::{Ino, LeaseId};
-use larkfs_meta::{Lock, LockOwner};
+use larkfs_meta::{Lock, LockFamily, LockOwner};
 
 use super::User;
 use crate::{Handle, Note};
@@ -29,6 +29,16 @@ pub(crate) enum Sharer {
     Neighbour(LeaseId),
     /// One of another machine, or one that had lost its lock.
     Stranger,
+}
+
+pub(crate) const SQLITE_PRESENCE_BYTE: u64 = 128;
+const LMDB_PRESENCE_BYTE: u64 = 0;
+
+/// Whether this may be the lock that each user of such a database holds.
+pub(crate) fn is_of_presence(lock: &Lock) -> bool {
+    lock.owner.family == LockFamily::Fcntl
+        && [SQLITE_PRESENCE_BYTE, LMDB_PRESENCE_BYTE].contains(&lock.range.start)
+        && lock.range.end == lock.range.start + 1
 }
 
 /// What one owner holds.

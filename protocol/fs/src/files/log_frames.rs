@@ -4,6 +4,8 @@
 //! dropped with a lost lock would pass for made. So that write is saved before it returns, which the unlock would have
 //! waited for anyway. Another program's write that is mistaken for one only takes longer.
 
+use larkfs_base::Bytes;
+
 /// The log has a header, and then frames. SQLite writes each frame's header, and then its page.
 const LOG_HEADER_BYTES: u64 = 32;
 const FRAME_HEADER_BYTES: u64 = 24;
@@ -12,6 +14,13 @@ const PAGE_SIZES: [u64; 8] = [512, 1 << 10, 2 << 10, 4 << 10, 8 << 10, 16 << 10,
 /// What one handle's writes have shown.
 #[derive(Default)]
 pub(crate) struct LogFrames {
+    frames: Frames,
+    /// If the last write may have been only the first piece of one: what was known before it, its offset and its bytes.
+    first_piece: Option<(Frames, u64, Bytes)>,
+}
+
+#[derive(Clone, Copy, Default)]
+struct Frames {
     /// If the last write may have been a frame's header: its offset, and whether that frame ends a commit.
     header: Option<(u64, bool)>,
     /// The offset of the last frame that was written whole.
@@ -23,8 +32,24 @@ fn starts_frame(offset: u64, page_bytes: u64) -> bool {
 }
 
 impl LogFrames {
-    /// Returns whether this write may be the last of a commit.
-    pub fn note_write(&mut self, offset: u64, data: &[u8]) -> bool {
+    /// Returns whether this write, or this piece of one, may be the last of a commit.
+    pub fn note_write(&mut self, offset: u64, data: &Bytes, may_go_on: bool) -> bool {
+        let first_piece =
+            std::mem::replace(&mut self.first_piece, may_go_on.then(|| (self.frames, offset, data.clone())));
+        if let Some((before, start, first)) = first_piece
+            && start + first.len() as u64 == offset
+            && let len = (first.len() + data.len()) as u64
+            && (len == FRAME_HEADER_BYTES || PAGE_SIZES.contains(&len))
+        {
+            self.frames = before;
+            return self.frames.note_write(start, &[&first[..], data].concat());
+        }
+        self.frames.note_write(offset, data)
+    }
+}
+
+impl Frames {
+    fn note_write(&mut self, offset: u64, data: &[u8]) -> bool {
         let (len, before) = (data.len() as u64, self.header.take());
         if len == FRAME_HEADER_BYTES && PAGE_SIZES.iter().any(|&size| starts_frame(offset, size)) {
             // The size of the database, which only a commit's last frame has.
@@ -51,7 +76,7 @@ mod tests {
     #[test]
     fn only_the_last_write_of_a_commit_ends_it() {
         for size in PAGE_SIZES {
-            let (mut frames, page) = (LogFrames::default(), vec![1; size as usize]);
+            let (mut frames, page) = (Frames::default(), vec![1; size as usize]);
             let (first, last) = (32, 32 + 24 + size);
             let writes: [(u64, &[u8], bool); 8] = [
                 (0, &[1; 32], false),
@@ -70,8 +95,16 @@ mod tests {
     }
 
     #[test]
-    fn a_stream_of_small_records_is_not_taken_for_a_log() {
+    fn so_it_is_if_the_kernel_splits_each_write() {
         let mut frames = LogFrames::default();
+        let pieces = [(32, 3, true), (35, 21, false), (56, 4040, true), (4096, 56, false)];
+        let ends = pieces.map(|(at, len, goes_on)| frames.note_write(at, &vec![1; len].into(), goes_on));
+        assert_eq!(ends, [false, false, false, true]);
+    }
+
+    #[test]
+    fn a_stream_of_small_records_is_not_taken_for_a_log() {
+        let mut frames = Frames::default();
         assert!(!(0..1000).any(|record| frames.note_write(32 + 24 * record, &[1; 24])));
     }
 }

@@ -12,26 +12,18 @@
 //! Stores can also be dropped while the lock is valid, as when they find no room. The file's pages are then not filled again,
 //! and nobody may join, until all who were using it have closed it.
 
-use larkfs_meta::{Lock, LockFamily, Refusal};
+use larkfs_meta::{Lock, Refusal};
 
 use super::Locks;
-use crate::files::{File, OpenFile, Sharer};
+use crate::files::{File, OpenFile, SQLITE_PRESENCE_BYTE, Sharer, is_of_presence};
 use crate::{Handle, Result};
 
 /// SQLite's `-shm` file has this many bytes while its first user sets it up, and then grows by whole blocks.
 const SQLITE_NEW_INDEX_BYTES: u64 = 3;
 const SQLITE_INDEX_BLOCK_BYTES: u64 = 32 << 10;
 const SQLITE_INDEX_PAGE_BYTES: u64 = 4 << 10;
-const SQLITE_PRESENCE_BYTE: u64 = 128;
 /// LMDB's lock file begins with this, in the byte order of its machine.
 const LMDB_MAGIC: u32 = 0xBEEF_C0DE;
-const LMDB_PRESENCE_BYTE: u64 = 0;
-
-fn is_of_presence(lock: &Lock) -> bool {
-    lock.owner.family == LockFamily::Fcntl
-        && [SQLITE_PRESENCE_BYTE, LMDB_PRESENCE_BYTE].contains(&lock.range.start)
-        && lock.range.end == lock.range.start + 1
-}
 
 /// A program has tested or tried `lock`, and has `found` somebody in its way or not.
 pub(super) fn note_question(opened: &OpenFile, lock: &Lock, found: Option<Sharer>) {

@@ -30,6 +30,7 @@ impl Reader {
         let opened = self.files.opened(handle)?;
         let file = opened.file();
         self.session.acquire_map(file).await?;
+        self.check_snapshot(&opened).await?;
         file.has_had_pages.set(true);
         let _or_they_show_where_they_would_land = self.place_appends(file, 0).await;
         self.read_pages(handle, offset, len).await
