@@ -99,4 +99,22 @@ def appends_locks_programs_and_databases_work_between_two_machines(a, b, *_):
     database.close()
 
 
+@scenario
+def a_file_with_no_name_is_kept_while_it_is_open_and_can_be_given_one(a, b, *_):
+    def link(descriptor, name):
+        os.link(f"/proc/self/fd/{descriptor}", name, dst_dir_fd=os.open(a, os.O_PATH), follow_symlinks=True)
+
+    draft, scratch = (os.open(a, os.O_TMPFILE | os.O_RDWR | flag, 0o640) for flag in (0, os.O_EXCL))
+    os.write(draft, b"x" * 100_000), os.write(scratch, b"scratch"), os.fsync(scratch)
+    # Longer than a manager waits before it deletes an orphan that nobody has open.
+    time.sleep(3)
+    equal((os.listdir(b), os.fstat(draft).st_nlink, os.pread(scratch, 9, 0)), ([], 0, b"scratch"))
+    with fails("ENOENT"):
+        link(scratch, "scratch")
+    link(draft, "scene")
+    equal((b / "scene").read_bytes(), b"x" * 100_000)
+    os.close(draft), os.close(scratch), time.sleep(3)
+    equal([(it.st_nlink, it.st_mode & 0o777, it.st_size) for it in map(os.stat, b.iterdir())], [(1, 0o640, 100_000)])
+
+
 main()

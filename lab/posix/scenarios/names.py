@@ -518,8 +518,6 @@ def what_cannot_be_done_gets_its_errno(a, *_):
     with fails("EINVAL"):
         rename2(a / "x", a / "y", 2)
     with fails("ENOTSUP"):
-        os.open(a, os.O_TMPFILE | os.O_RDWR)
-    with fails("ENOTSUP"):
         os.setxattr(a / "x", "unknown.name", b"")
     with opened(a / "x") as file:
         with fails("EFBIG", "EINVAL"):

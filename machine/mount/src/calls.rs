@@ -65,7 +65,7 @@ impl Calls {
                 ready(Err(refuse_unseen_caller().into())).boxed_local()
             }
             _ if Browser::owns(request.vnode().0) => self.browse(origin, request).boxed_local(),
-            op::OPEN | op::CREATE | op::OPENDIR if !self.link.has_room() => {
+            op::OPEN | op::CREATE | op::TMPFILE | op::OPENDIR if !self.link.has_room() => {
                 ready(Err(Errno::NFILE.into())).boxed_local()
             }
             op::LOOKUP => self.lookup(origin, request).boxed_local(),
@@ -86,7 +86,7 @@ impl Calls {
             op::STATFS => ready(Ok(self.statfs())).boxed_local(),
 
             op::OPEN => self.open(origin, request).boxed_local(),
-            op::CREATE => self.create(origin, request).boxed_local(),
+            op::CREATE | op::TMPFILE => self.create(origin, request).boxed_local(),
             op::READ => self.read(origin, request).boxed_local(),
             op::WRITE => self.write(origin, request).boxed_local(),
             op::FALLOCATE => self.fallocate(origin, request).boxed_local(),

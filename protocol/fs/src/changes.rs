@@ -19,7 +19,7 @@ use larkfs_meta::{
 
 use self::first_writer::Homes;
 use self::vouch::RefusedRenames;
-use crate::files::{Activity, File, OpenFiles, Reading, User};
+use crate::files::{Activity, File, Open, OpenFiles, Reading, User};
 use crate::metadata::Metadata;
 use crate::session::{Order, Session, Waiter};
 use crate::writer::Writer;
@@ -105,6 +105,19 @@ impl Changes {
         let (file, handle) = (open.file.clone(), self.files.add_handle(open, reading, access, self.user));
         file.note_write();
         Ok((self.session.newest(attr), handle))
+    }
+
+    pub async fn create_unnamed(&self, dir: Ino, inode: NewInode) -> Result<Open> {
+        self.require_room_to_create().await?;
+        let (changes, order) =
+            (self.clone(), self.order(dir.shard(), Change::CreateUnnamed { dir, inode }, Vec::new()));
+        let created = self.session.run_detached(async move {
+            let _creating = changes.files.begin_creating();
+            let attr =
+                attr_after(changes.session.submit_unless_lock_lost(order, changes.user).await.outcome?)?;
+            Ok(changes.files.count_open(attr.ino))
+        });
+        created.await
     }
 
     pub async fn link(&self, target: Ino, dir: Ino, name: &[u8]) -> Result<Attr> {

@@ -206,6 +206,12 @@ impl Client {
         self.changes().create(dir, name, inode, access).await
     }
 
+    /// For `O_TMPFILE`.
+    pub async fn create_unnamed(&self, dir: Ino, inode: NewInode, access: Access) -> Result<(Ino, Handle)> {
+        let open = self.changes().create_unnamed(dir, inode).await?;
+        Ok((open.file.ino, self.open(open.file.ino, access).await?))
+    }
+
     pub async fn link(&self, target: Ino, dir: Ino, name: &[u8]) -> Result<Attr> {
         self.changes().link(target, dir, name).await
     }

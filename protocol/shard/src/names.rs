@@ -162,6 +162,10 @@ impl Draft<'_> {
         let mut attr = self.load_attr(ino)?;
         match attr.nlink {
             _ if attr.kind == Kind::Directory => return Err(Refusal::NotPermitted),
+            0 if attr.names_version == 0 => {
+                self.delete(keys::orphan(ino));
+                attr.nlink = 1;
+            }
             0 => return Err(Refusal::NotFound),
             LINKS_MAX.. => return Err(Refusal::TooManyLinks),
             _ => attr.nlink += 1,
@@ -181,11 +185,24 @@ impl Draft<'_> {
             attr.nlink = 0;
         }
         if attr.nlink == 0 {
-            self.put(keys::orphan(ino), &Orphan { ino, since: self.effects.epoch, exhumed_to: None });
-            self.effects.orphaned = true;
+            self.orphan(ino);
         }
         self.store_renamed(&mut attr);
         Ok(attr)
+    }
+
+    fn orphan(&mut self, ino: Ino) {
+        self.put(keys::orphan(ino), &Orphan { ino, since: self.effects.epoch, exhumed_to: None });
+        self.effects.orphaned = true;
+    }
+
+    /// Its [`Attr::names_version`] stays zero until it is linked.
+    pub fn add_unnamed(&mut self, mut newborn: Newborn) -> Attr {
+        self.number(&mut newborn);
+        let mut attr = Attr { nlink: 0, ..self.add_inode(&newborn) };
+        self.orphan(attr.ino);
+        self.store_attr(&mut attr);
+        attr
     }
 
     /// An inode that a name pointed to when the change was planned.

@@ -9,7 +9,7 @@ use scopeguard::ScopeGuard;
 use crate::error::{Error, Result};
 use crate::executables::Use;
 use crate::ids::{Fh, Vnode};
-use crate::names::new_inode;
+use crate::names::{entry, new_inode};
 use crate::pages::WHOLE_FILE;
 use crate::types::{AccessMode, EntryReply, NewNode, OpenFlags, OpenReply, Origin, ReadInto};
 use crate::vfs::Vfs;
@@ -53,11 +53,38 @@ impl Vfs {
         };
         let handle = scopeguard::guard(handle, |handle| self.client.release(handle));
         let entry = self.new_entry(origin, &place, attr).await?;
-        let handle = ScopeGuard::into_inner(handle);
+        self.open_new(origin, entry, flags, ScopeGuard::into_inner(handle)).await
+    }
+
+    async fn open_new(
+        &self,
+        origin: Origin,
+        entry: EntryReply,
+        flags: OpenFlags,
+        handle: Handle,
+    ) -> Result<(EntryReply, OpenReply)> {
         let fh =
             scopeguard::guard(self.add_handle(origin, entry.vnode, flags, handle), |fh| self.release(fh));
         self.prepare_pages(entry.vnode, &entry.attr.attr, flags).await?;
         Ok((entry, self.open_reply(entry.vnode, ScopeGuard::into_inner(fh), handle, flags)))
+    }
+
+    /// `TMPFILE`, which Linux sends from 6.1.
+    pub async fn create_unnamed(
+        &self,
+        origin: Origin,
+        dir: Vnode,
+        node: NewNode,
+        flags: OpenFlags,
+    ) -> Result<(EntryReply, OpenReply)> {
+        let client = self.client_for(origin, &[dir], None).await?;
+        let (ino, handle) =
+            client.create_unnamed(dir.ino(), new_inode(origin, node), flags.access.into()).await?;
+        let handle = scopeguard::guard(handle, |handle| self.client.release(handle));
+        let attr = self.client.peek(ino).await?;
+        let vnode = self.vnodes.give(&attr, Role::Current).ok_or(Error::STALE)?;
+        self.show(vnode, &attr);
+        self.open_new(origin, entry(vnode, attr), flags, ScopeGuard::into_inner(handle)).await
     }
 
     /// Opens a file that another machine has made since the kernel looked. `ESTALE` would have the kernel look again, but

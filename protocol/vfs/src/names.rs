@@ -306,7 +306,7 @@ impl Vfs {
     }
 }
 
-fn entry(vnode: Vnode, attr: Attr) -> EntryReply {
+pub(crate) fn entry(vnode: Vnode, attr: Attr) -> EntryReply {
     // If the kernel lacks the vnode, no notice could void a timeout of these attributes.
     let timeout = Duration::ZERO;
     EntryReply { vnode, attr: AttrReply { attr, timeout }, timeout }

@@ -21,8 +21,12 @@ impl Calls {
     pub(super) async fn create(&self, origin: Origin, mut request: Request) -> Result<Reply> {
         let CreateIn { flags, mode, umask, .. } = request.record()?;
         let (name, node) = (request.name()?, new_node(mode, umask)?);
-        let (entry, opened) =
-            self.vfs.create(origin, request.vnode(), &name, node, open_flags(flags)).await?;
+        let (entry, opened) = match request.header.opcode {
+            abi::op::TMPFILE => {
+                self.vfs.create_unnamed(origin, request.vnode(), node, open_flags(flags)).await?
+            }
+            _ => self.vfs.create(origin, request.vnode(), &name, node, open_flags(flags)).await?,
+        };
         let mut reply = Reply::of(&EntryOut::from(entry));
         reply.push(&OpenOut::from(opened));
         Ok(reply)
