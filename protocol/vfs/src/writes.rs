@@ -145,6 +145,7 @@ impl Vfs {
             self.client.wait_for_room(handle, data.len()).await?;
             let place = self.place(origin, &pages, handle, &aim, flags.append).await?;
             let may_go_on = self.may_go_on(origin, &aim, place, flags).await;
+            pages.writing.pauses.may_be_clearing.set(false);
             pages.writing.pauses.has_had_pieces.update(|has| has || may_go_on);
             match place {
                 Place::End if self.client.is_amid_append(vnode.ino()) => {}
@@ -198,7 +199,7 @@ impl Vfs {
             if let Some(size) = set.size.filter(|_| fh.is_some())
                 && let Some(unchanged) = self.vet_truncation(origin, &pages, size).await?
             {
-                return Ok(unchanged);
+                return Ok::<_, Error>(unchanged);
             }
             Ok::<_, Error>(match fh {
                 Some(fh) => {
@@ -254,6 +255,7 @@ impl Vfs {
         self.forget_pages(&pages, hole.clone(), false).await;
         ScopeGuard::into_inner(unanswered);
         allocated?;
+        pages.writing.pauses.may_be_clearing.set(true);
         self.note_growth(vnode, if how.grow { range.end } else { 0 });
         Ok(())
     }

@@ -166,3 +166,24 @@ fn the_pages_that_a_write_only_handle_has_left_are_recalled_too() {
     assert_eq!(here.on(&here.open("scene"), async |it| it.load(0, 1).await).unwrap(), [2]);
     drop(writer);
 }
+
+/// No dirty page can be dropped during a truncation, so two of them can each be in the other's way.
+#[test]
+fn stores_outlast_truncations_on_every_machine() {
+    on_many_kernels(|world, stations| {
+        stations[4].save("counts", [0; PROGRAMS]);
+        together(world, stations, async move |me, it| {
+            let file = it.open("counts", flags(AccessMode::ReadWrite)).await.unwrap();
+            for count in 1..=10 {
+                file.store(me as u64, &[count]).await.unwrap();
+                file.truncate(5000 * (1 + (me as u64 + u64::from(count)) % 4)).await.unwrap();
+                assert_eq!(file.load(me as u64, 1).await.unwrap(), [count]);
+            }
+            file.close().await.unwrap();
+        });
+        assert_eq!(
+            stations[4].on(&stations[4].open("counts"), async |it| it.read(0, PROGRAMS).await),
+            Ok(vec![10; PROGRAMS])
+        );
+    })
+}

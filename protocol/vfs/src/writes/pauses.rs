@@ -7,6 +7,7 @@
 use std::cell::Cell;
 use std::pin::pin;
 use std::rc::Rc;
+use std::time::Duration;
 
 use futures::future::select;
 use larkfs_fs::{Handle, WriteMode};
@@ -18,9 +19,14 @@ use crate::pages::{FilePages, WHOLE_FILE};
 use crate::settling::PATIENCE;
 use crate::vfs::Vfs;
 
+/// A call that is clearing a page may be waiting for that page's fill, which can be slow.
+const CLEARING_TIME_MAX: Duration = Duration::from_secs(4);
+
 #[derive(Default)]
 pub(super) struct Pauses {
     pub has_had_pieces: Cell<bool>,
+    /// The last change was a truncation or a `fallocate`.
+    pub may_be_clearing: Cell<bool>,
     wanted: Cell<usize>,
     /// Requests that have the inode's lock and are changing nothing: each `FSYNC`, and those that wait for a token.
     idle_holders: Cell<usize>,
@@ -30,6 +36,7 @@ pub(super) struct Pauses {
 impl Pauses {
     pub fn idle(&self) -> impl Drop {
         self.idle_holders.update(|count| count + 1);
+        self.may_be_clearing.set(false);
         self.changed.notify();
         scopeguard::guard((), |()| self.idle_holders.update(|count| count - 1))
     }
@@ -48,7 +55,9 @@ impl Vfs {
         if (pages.may_have(&WHOLE_FILE) || pauses.has_had_pieces.get()) && !is_paused() {
             let paused = pin!(pauses.changed.wait_until(is_paused));
             // Whoever has the lock may be waiting for the machine that waits for this.
-            if self.host.timeout(PATIENCE, select(paused, self.kernel.fsync(pages.vnode()))).await.is_err() {
+            let is_clearing = pauses.may_be_clearing.get() && self.client.holds_map(pages.vnode().ino());
+            let patience = if is_clearing { CLEARING_TIME_MAX } else { PATIENCE };
+            if self.host.timeout(patience, select(paused, self.kernel.fsync(pages.vnode()))).await.is_err() {
                 self.host.meters().add("mount_pauses_missed", 1);
             }
         }
