@@ -53,7 +53,9 @@ impl Vfs {
         if attr.kind == Kind::Directory && self.is_stranded(&attr) {
             return Err(Error::STALE);
         }
-        let is_current = self.vnodes.with(vnode, |known| known.role == Role::Current);
+        fh.map_or(Ok(()), |fh| self.check_readable(fh.handle()))?;
+        let is_current = self.vnodes.with(vnode, |known| known.role == Role::Current)
+            && !self.has_unreadable_handle(vnode);
         let may_keep = self.show(vnode, &attr)
             && is_current
             && (attr.nlink > 0 || attr.kind != Kind::Directory)

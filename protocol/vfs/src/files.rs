@@ -77,6 +77,7 @@ impl Vfs {
         node: NewNode,
         flags: OpenFlags,
     ) -> Result<(EntryReply, OpenReply)> {
+        self.check_quota(dir, Duration::ZERO).await?;
         let client = self.client_for(origin, &[dir], None).await?;
         let (ino, handle) =
             client.create_unnamed(dir.ino(), new_inode(origin, node), flags.access.into()).await?;
@@ -216,7 +217,8 @@ impl Vfs {
     ) -> Result<Rope> {
         match into {
             ReadInto::Buffer => {
-                Ok(self.client.read(self.handle_after_stores(vnode, fh).await, offset, len).await?)
+                let bytes = self.client.read(self.handle_after_stores(vnode, fh).await, offset, len).await?;
+                self.check_readable(fh.handle()).map(|()| bytes)
             }
             ReadInto::Pages => self.fill(origin.thread, vnode, fh.handle(), offset, len).await,
         }

@@ -69,6 +69,7 @@ impl Vfs {
                 self.host.sleep(STUCK_AFTER / 10).await;
                 continue;
             }
+            self.check_readable(handle)?;
             if pages.writing.stores.have_come() {
                 self.client.check(handle)?;
             }

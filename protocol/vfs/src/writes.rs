@@ -145,7 +145,6 @@ impl Vfs {
             self.client.wait_for_room(handle, data.len()).await?;
             let place = self.place(origin, &pages, handle, &aim, flags.append).await?;
             let may_go_on = self.may_go_on(origin, &aim, place, flags).await;
-            pages.writing.pauses.may_be_clearing.set(false);
             pages.writing.pauses.has_had_pieces.update(|has| has || may_go_on);
             match place {
                 Place::End if self.client.is_amid_append(vnode.ino()) => {}
@@ -156,6 +155,7 @@ impl Vfs {
                 _ => self.acquire(&pages, handle, WriteMode::Write).await?,
             }
             pages.writing.originals.unpin();
+            pages.writing.pauses.is_unfinished.set(may_go_on);
 
             let start = if place == Place::End { self.client.size(vnode.ino()) } else { Some(offset) };
             let lands = start.map_or(aim.clone(), |start| start..start + len);
@@ -223,6 +223,7 @@ impl Vfs {
             Either::Left((truncated, _)) => truncated?,
             Either::Right(_) => return Err(Error::Interrupted),
         };
+        pages.writing.pauses.is_unfinished.set(true);
         // The kernel would clear the rest of the last page, even in a pipe or a socket that has it.
         let last = attr.size..attr.size.next_multiple_of(PAGE_BYTES);
         if pages.may_have(&last) {
@@ -255,7 +256,7 @@ impl Vfs {
         self.forget_pages(&pages, hole.clone(), false).await;
         ScopeGuard::into_inner(unanswered);
         allocated?;
-        pages.writing.pauses.may_be_clearing.set(true);
+        pages.writing.pauses.is_unfinished.set(true);
         self.note_growth(vnode, if how.grow { range.end } else { 0 });
         Ok(())
     }

@@ -76,7 +76,7 @@ impl Calls {
             op::GETLK => Reply::of(&FileLock { kind: libc::F_UNLCK, ..FileLock::default() }),
             op::SETLK | op::SETLKW | op::FLUSH | op::FSYNC | op::FSYNCDIR => Reply::default(),
             op::SETATTR | op::SETXATTR | op::REMOVEXATTR | op::WRITE | op::FALLOCATE => Err(Errno::ROFS)?,
-            op::CREATE | op::MKNOD | op::MKDIR | op::SYMLINK | op::LINK => Err(Errno::ROFS)?,
+            op::CREATE | op::TMPFILE | op::MKNOD | op::MKDIR | op::SYMLINK | op::LINK => Err(Errno::ROFS)?,
             op::UNLINK | op::RMDIR | op::RENAME | op::RENAME2 => Err(Errno::ROFS)?,
             op::IOCTL => Err(Errno::NOTTY)?,
             _ => Err(Errno::NOSYS)?,

@@ -129,10 +129,12 @@ impl Session {
             false => None,
         };
         let _returning = writing.then(|| file.begin(Activity::Returning));
+        // A recall can also come when the token and the pages have gone already.
+        let has_pages = self.covers_pages(file) && self.0.files.may_have_pages(ino);
         let _dropping = map.then(|| file.begin(Activity::DroppingPages));
         if map {
             self.let_go_of_map(ino);
-            if self.0.files.may_have_pages(ino) {
+            if has_pages {
                 self.0.kernel.drop_pages(ino).await;
             }
         }

@@ -19,14 +19,14 @@ use crate::pages::{FilePages, WHOLE_FILE};
 use crate::settling::PATIENCE;
 use crate::vfs::Vfs;
 
-/// A call that is clearing a page may be waiting for that page's fill, which can be slow.
-const CLEARING_TIME_MAX: Duration = Duration::from_secs(4);
+/// An unfinished call may be waiting for a fill or a sweep, which can be slow.
+const UNFINISHED_TIME_MAX: Duration = Duration::from_secs(4);
 
 #[derive(Default)]
 pub(super) struct Pauses {
     pub has_had_pieces: Cell<bool>,
-    /// The last change was a truncation or a `fallocate`.
-    pub may_be_clearing: Cell<bool>,
+    /// The last change was a truncation, a `fallocate`, or perhaps only a piece of a write.
+    pub is_unfinished: Cell<bool>,
     wanted: Cell<usize>,
     /// Requests that have the inode's lock and are changing nothing: each `FSYNC`, and those that wait for a token.
     idle_holders: Cell<usize>,
@@ -36,7 +36,7 @@ pub(super) struct Pauses {
 impl Pauses {
     pub fn idle(&self) -> impl Drop {
         self.idle_holders.update(|count| count + 1);
-        self.may_be_clearing.set(false);
+        self.is_unfinished.set(false);
         self.changed.notify();
         scopeguard::guard((), |()| self.idle_holders.update(|count| count - 1))
     }
@@ -53,12 +53,15 @@ impl Vfs {
         });
         let is_paused = || pauses.idle_holders.get() > 0;
         if (pages.may_have(&WHOLE_FILE) || pauses.has_had_pieces.get()) && !is_paused() {
-            let paused = pin!(pauses.changed.wait_until(is_paused));
-            // Whoever has the lock may be waiting for the machine that waits for this.
-            let is_clearing = pauses.may_be_clearing.get() && self.client.holds_map(pages.vnode().ino());
-            let patience = if is_clearing { CLEARING_TIME_MAX } else { PATIENCE };
-            if self.host.timeout(patience, select(paused, self.kernel.fsync(pages.vnode()))).await.is_err() {
-                self.host.meters().add("mount_pauses_missed", 1);
+            let (is_idle, began) = (pin!(pauses.changed.wait_until(is_paused)), self.host.now());
+            let mut paused = select(is_idle, self.kernel.fsync(pages.vnode()));
+            while self.host.timeout(PATIENCE, &mut paused).await.is_err() {
+                // Any other holder of the lock may be waiting for the machine that waits for this.
+                let will_end = pauses.is_unfinished.get() && self.client.holds_map(pages.vnode().ino());
+                if !will_end || self.host.now() - began >= UNFINISHED_TIME_MAX {
+                    self.host.meters().add("mount_pauses_missed", 1);
+                    break;
+                }
             }
         }
         pause

@@ -11,6 +11,7 @@ use std::collections::BTreeMap;
 use std::ops::Range;
 use std::pin::pin;
 use std::rc::Rc;
+use std::time::Duration;
 
 use futures::future::select;
 use larkfs_base::{Bytes, Ino};
@@ -28,6 +29,7 @@ use crate::vnodes::Role;
 
 /// A page's write-back can wait in the kernel behind one earlier one. What comes later than that was stored later.
 const COLLECTING_ROUNDS_MAX: usize = 4;
+const TRUNCATION_TIME_MAX: Duration = Duration::from_secs(2);
 
 /// The state of a handle that can be mapped for writing.
 #[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
@@ -224,6 +226,20 @@ impl Vfs {
         }
     }
 
+    /// A program must not take old bytes for its own writes, which have been lost. One that has lost a lock may still read.
+    pub(crate) fn check_readable(&self, handle: Handle) -> Result<()> {
+        match self.client.check(handle) {
+            Err(lost @ larkfs_fs::Error::WritesLost) => Err(lost.into()),
+            _ => Ok(()),
+        }
+    }
+
+    /// If so, each `read` must be made to ask.
+    pub(crate) fn has_unreadable_handle(&self, vnode: Vnode) -> bool {
+        let is_unreadable = |fh: &Fh| self.check_readable(fh.handle()).is_err();
+        self.pages.of(vnode).is_some_and(|it| it.writing.stores.mappers.borrow().keys().any(is_unreadable))
+    }
+
     /// For a request that must not overtake the write-backs that came before it.
     pub(crate) async fn handle_after_stores(&self, vnode: Vnode, fh: Fh) -> Handle {
         if let Some(pages) = self.pages.of(vnode) {
@@ -266,10 +282,9 @@ impl Vfs {
     async fn collect_write_backs(&self, stores: &Stores) {
         for round in 0..COLLECTING_ROUNDS_MAX {
             let arrived = stores.arrived.get();
-            stores
-                .changed
-                .wait_until(|| stores.answered.get() >= arrived && !stores.is_truncating.get())
-                .await;
+            let truncated = stores.changed.wait_until(|| !stores.is_truncating.get());
+            let _or_it_is_waiting_for_this = self.host.timeout(TRUNCATION_TIME_MAX, truncated).await;
+            stores.changed.wait_until(|| stores.answered.get() >= arrived).await;
             self.kernel.catch_up().await;
             // The first round may have overtaken an answer on its way to the kernel.
             if stores.arrived.get() == arrived && (round > 0 || arrived == 0) {
