@@ -36,7 +36,7 @@ impl Remains {
     /// For any request to a dead node.
     pub fn answer(&self, request: InHeader) -> Result<Reply> {
         let is_ours = || request.opcode == op::GETATTR && belongs_to(request.pid, std::process::id());
-        let attr = self.slot().filter(|attr| attr.ino == request.nodeid && is_ours());
+        let attr = self.slot().filter(|attr| attr.ino == Ino(request.nodeid).number() && is_ours());
         attr.map(|attr| Reply::of(&AttrOut { attr, ..AttrOut::default() })).ok_or(Errno::NOTCONN)
     }
 
