@@ -195,6 +195,8 @@ class Gust(Worker):
                 found += [[turn * SPAN, turn * SPAN + size]] * (size == marks[-1])
             elif size in marks:
                 found.append([turn * SPAN + size] * 2)
+            elif os.environ.get("LARKFS_NEW_MOUNT") == "true" and size % 4096 == 0 and low < turn * SPAN + size < high:
+                found.append([turn * SPAN + size] * 2)  # Linux passes a buffered write on in pieces
         inside = [f for f in found if f[1] >= low and f[0] <= high] or found[:1]
         return [min(f[0] for f in inside), max(f[1] for f in inside)] if inside else None, {"size": size}
 

@@ -7,7 +7,7 @@ import struct
 import sys
 
 from scenario import *
-from users import HOLDER, STRANGER, run_as
+from users import HOLDER, STRANGER, become, run_as
 
 F_OFD_SETLKW = 38
 
@@ -111,6 +111,7 @@ def children_of_a_holder_change_nothing_after_a_restart(a, b, *_):
 @scenario
 def a_mapping_keeps_its_stores_through_a_pause_or_fails(a, b, *_):
     def store(path, stored, resumed):
+        become(STRANGER if path.name == "alone" else HOLDER)
         with opened(path) as file, mmap.mmap(file.fileno(), 3) as mapping:
             fcntl.lockf(file, fcntl.LOCK_SH)
             mapping[:] = b"new"

@@ -28,7 +28,7 @@ def main(cluster):
     for words in ["link add away type veth peer name far", f"address add {ELSEWHERE}/24 dev away", "link set away up",
                   "link set far up", "route add default dev away"]:
         require(run("ip", *words.split())[0] == 0, words)
-    (cluster.home / "wanderer").mkdir()
+    (cluster.home / "wanderer").mkdir(), cluster.mounts.append(cluster.home / "wanderer")
     require(ELSEWHERE not in start(cluster, f"{cluster.net}.1:7400"), "the right address at first")
     # The resolver refuses an empty label without asking anybody.
     say(line := start(cluster, "no..name:7400"))

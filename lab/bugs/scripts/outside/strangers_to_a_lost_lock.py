@@ -381,8 +381,9 @@ def sent_with_slow_looks(cluster, a, b, c):
 
 def forgotten_by_a_new_run(cluster, a, b, c):
     def hold(path, locking):
-        return lambda: locking(os.open(path, os.O_RDWR | os.O_CREAT), fcntl.LOCK_EX)
+        return lambda: become(HOLDER) or locking(os.open(path, os.O_RDWR | os.O_CREAT), fcntl.LOCK_EX)
     def unlock():
+        become(STRANGER)
         fcntl.flock(descriptor := os.open(f"{a}.free", os.O_RDWR | os.O_CREAT), fcntl.LOCK_EX), fcntl.flock(descriptor, fcntl.LOCK_UN)
     assert os.getppid() == 1, "this hides /run, so it needs the namespaces that lab/bugs/run gives it"
     look = lambda _: can_make(f"{a}.{os.getpid()}")
