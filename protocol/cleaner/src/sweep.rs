@@ -10,7 +10,7 @@ use std::pin::pin;
 use std::rc::Rc;
 use std::time::Duration;
 
-use futures::future::{join4, select};
+use futures::future::{join3, select};
 use futures::{StreamExt, stream};
 use larkfs_base::ShardId;
 use larkfs_host::Signal;
@@ -28,9 +28,6 @@ const SETTLING_TIME: Duration = Duration::from_secs(8);
 /// By then every manager knows that this node is back, and tells it of further deaths.
 const RETURN_NEWS_TIME: Duration = Duration::from_secs(2);
 const FULL_SWEEP_INTERVAL: Duration = Duration::from_secs(6 * 3600);
-/// Two rounds take less, of which the first may come before the shards have been verified.
-const FIRST_SWEEP_TIME_MAX: Duration = Duration::from_secs(30);
-const REMNANTS_POLL: Duration = Duration::from_millis(250);
 const UNVETTED_MAX: usize = 65_536;
 const SEGMENTS_PER_CALL_MAX: usize = 1024;
 const CALLS_AT_ONCE: usize = 8;
@@ -39,6 +36,8 @@ const ANSWER_TIME_MAX: Duration = Duration::from_secs(5);
 #[derive(Default)]
 struct Unvetted {
     fragments: RefCell<BTreeSet<Fragment>>,
+    /// Those of a sweep of all fragments that have yet to be asked about. Saves that find no room wait for that.
+    awaited: RefCell<BTreeSet<Fragment>>,
     /// Some were left out, so all must be gone through again.
     overflowed: Cell<bool>,
     changed: Signal,
@@ -66,28 +65,7 @@ impl Cleaner {
         let strays = unvetted.clone();
         self.0.repair.on_unclaimed(move |fragment| strays.add(fragment));
         let (rounds, doubts) = (self.vet_in_rounds(&unvetted), self.doubt_everything_at_times(&unvetted));
-        join4(
-            rounds,
-            doubts,
-            self.have_saves_wait_for_remnants(),
-            self.doubt_remnants_after_losses(&unvetted),
-        )
-        .await;
-    }
-
-    /// After a restart the remnants count as used. They cannot just give way to saves then, because the disk may be a
-    /// backup and they the last copy of a file. The wait ends with their sweep, since the cluster may really be full.
-    async fn have_saves_wait_for_remnants(&self) {
-        let (host, are_left) = (self.0.view.host(), || !self.0.store.unswept_remnants().is_empty());
-        if are_left() {
-            self.0.log.expect_remnants_freed(true);
-            self.0.view.wait_for_lease().await;
-            let began = host.now();
-            while are_left() && host.now() - began < FIRST_SWEEP_TIME_MAX {
-                host.sleep(REMNANTS_POLL).await;
-            }
-            self.0.log.expect_remnants_freed(false);
-        }
+        join3(rounds, doubts, self.doubt_remnants_after_losses(&unvetted)).await;
     }
 
     /// A shard with unreadable files calls all its old segments live, and the next full sweep may be hours away.
@@ -104,6 +82,8 @@ impl Cleaner {
     async fn doubt_everything_at_times(&self, unvetted: &Unvetted) {
         let (view, store, host) = (&self.0.view, &self.0.store, self.0.view.host());
         loop {
+            unvetted.awaited.take();
+            store.note_sweep(true);
             view.wait_for_lease().await;
             let returned_at = view.returned_at();
             host.sleep(RETURN_NEWS_TIME).await;
@@ -113,13 +93,18 @@ impl Cleaner {
                 while let page @ [.., last] = &store.list(group, after, LIST_PAGE_FRAGMENTS)[..] {
                     after = Some(last.segment.id);
                     unvetted.changed.wait_until(|| unvetted.len() < UNVETTED_MAX / 2).await;
+                    unvetted.awaited.borrow_mut().extend(page);
                     page.iter().for_each(|&fragment| unvetted.add(fragment));
                 }
             }
             let returned = pin!(view.lease_changed().wait_until(|| view.returned_at() != returned_at));
             let overflow = pin!(unvetted.changed.wait_until(|| unvetted.overflowed.get()));
-            let _or_time_is_up =
-                host.timeout(host.jitter(FULL_SWEEP_INTERVAL), select(returned, overflow)).await;
+            let rest = pin!(async {
+                unvetted.changed.wait_until(|| unvetted.awaited.borrow().is_empty()).await;
+                store.note_sweep(false);
+                host.sleep(host.jitter(FULL_SWEEP_INTERVAL)).await;
+            });
+            select(select(returned, overflow), rest).await;
         }
     }
 
@@ -133,7 +118,7 @@ impl Cleaner {
             view.host().sleep(view.host().jitter(SETTLING_TIME / haste)).await;
 
             let mut by_shard: BTreeMap<ShardId, Vec<Fragment>> = BTreeMap::new();
-            for fragment in round.into_iter().filter(|&fragment| store.has(fragment)) {
+            for &fragment in round.iter().filter(|&&fragment| store.has(fragment)) {
                 by_shard.entry(fragment.segment.shard).or_default().push(fragment);
             }
             let calls = by_shard
@@ -142,6 +127,13 @@ impl Cleaner {
             stream::iter(calls)
                 .for_each_concurrent(CALLS_AT_ONCE, |(shard, it)| self.vet(shard, it, unvetted))
                 .await;
+            if !unvetted.awaited.borrow().is_empty() {
+                // After a power cut, no shard gives up a remnant until it has been verified.
+                let mut undecided = BTreeSet::from_iter(store.unswept_remnants());
+                undecided.retain(|remnant| unvetted.fragments.borrow().contains(remnant));
+                unvetted.awaited.borrow_mut().retain(|it| !round.contains(it) || undecided.contains(it));
+                unvetted.changed.notify();
+            }
         }
     }
 

@@ -127,7 +127,7 @@ impl Progress {
                 progress.shards_without_room.saturating_add(report.shards_without_room);
             let counted = report.space.counted_for(map.members[node].standing);
             progress.usable_bytes = progress.usable_bytes.saturating_add(counted.usable_bytes);
-            progress.live_bytes = progress.live_bytes.saturating_add(counted.used_bytes);
+            progress.live_bytes = progress.live_bytes.saturating_add(counted.staying_bytes());
             garbage_bytes = garbage_bytes.saturating_add(report.garbage.bytes);
             let Space { capacity_bytes, used_bytes, .. } = report.space;
             let is_shrunk = report.is_store_open && capacity_bytes < map.members[node].capacity_bytes;

@@ -76,8 +76,6 @@ struct Shared {
     saving_until: Cell<Instant>,
     /// When a user's save last failed for want of room, unless one has found some since.
     failed_for_room: Cell<Option<Instant>>,
-    /// Whether remnants from before this node's start are about to count as free again.
-    expects_remnants_freed: Cell<bool>,
 }
 
 impl Log {
@@ -95,7 +93,6 @@ impl Log {
             reminders: Reminders::start(view),
             saving_until: Cell::default(),
             failed_for_room: Cell::new(None),
-            expects_remnants_freed: Cell::new(false),
         }))
     }
 

@@ -1,13 +1,14 @@
 //! Space as users see it, and what happens when it runs out.
 //!
-//! A save that finds no room waits, which is how writers are slowed to the cleaner's pace. Without garbage
-//! enough for that to help, it soon fails.
+//! One rule decides what becomes of a save that finds no room: **it waits while the nodes report that enough room is
+//! coming.** That is how writers are slowed to the cleaner's pace. Otherwise it fails, as soon as those reports are newer
+//! than any delete that came before it. It may borrow from the reserve only while the live data fits without that.
 
 use std::cell::Cell;
 use std::time::Duration;
 
-use larkfs_base::{Instant, SEGMENT_BYTES_MAX};
-use larkfs_map::Standing;
+use larkfs_base::{Instant, SEGMENT_BYTES_MAX, lease_times};
+use larkfs_map::{Slot, Standing};
 
 use crate::{Log, SaveError, disk_bytes_for, full_width};
 
@@ -16,16 +17,12 @@ pub(crate) const ROOM_POLL: Duration = Duration::from_millis(100);
 const PATIENCE_FOR_WIDTH: Duration = Duration::from_millis(400);
 /// A stripe of any width is better than a failure, but mirrors take three times the room of their data.
 const PATIENCE_FOR_PARITY: Duration = Duration::from_millis(1500);
-/// Within this time, files that have just been deleted are free.
-const PATIENCE_WITH_DELETES: Duration = Duration::from_secs(2);
-/// The same, if the deletes have to wait for the lease of a dead node to end.
-const PATIENCE_WITH_CHURN: Duration = Duration::from_millis(2500);
-/// A single report that finds too little garbage fails no save, however long that has waited for the cleaner.
-const HOPELESS_TIME_MIN: Duration = Duration::from_millis(500);
-/// For a cleaner that reports enough garbage and cannot collect it.
-const PATIENCE_WITH_CLEANER: Duration = Duration::from_secs(40);
+/// Within this time, the room of a file that has just been deleted shows in the reports.
+const DELETE_NEWS_TIME: Duration = Duration::from_millis(2200);
+/// For room that is reported to be coming, and does not.
+const WAIT_MAX: Duration = Duration::from_secs(40);
 /// Of the capacity. Less is spread so thinly that it comes back at a trickle.
-const GARBAGE_WORTH_A_WAIT_PERMILLE: u64 = 15;
+const ROOM_WORTH_A_WAIT_PERMILLE: u64 = 15;
 const NEARLY_FULL_FREE_PERCENT: u64 = 8;
 /// Other nodes are saving too, and the figure for the free space is a little old.
 const MARGIN_PERCENT: u64 = 2;
@@ -37,9 +34,6 @@ const SENIORITY_TIME: Duration = Duration::from_millis(600);
 const SENIORITY_MEMORY: Duration = Duration::from_secs(3);
 /// Any more, and those that have waited would all rush at the same room and be refused.
 const URGENCY_MAX: f64 = 0.9;
-/// A node that is back still holds what was deleted while it was away, and nobody counts that as garbage. Within this
-/// time its sweep has begun to free it.
-const PATIENCE_WITH_SWEEP: Duration = Duration::from_secs(12);
 /// After this long with no save to test it, the cluster is no longer taken to be full.
 const VERDICT_LIFETIME: Duration = Duration::from_secs(1);
 
@@ -69,10 +63,11 @@ pub(crate) struct Wait {
     /// Since when this node has been able to tell whether there is room. Its patience runs from then.
     in_touch_since: Instant,
     last: Instant,
-    /// The part of it in which the cluster did not seem able to make room.
-    hopeless: Duration,
-    /// The part in which it did, or had room on other disks than those that the stripe needs.
+    /// When room was last reported to be coming.
+    hoped_at: Option<Instant>,
+    /// How long it, and the saves of its file before it, have waited.
     seniority: Duration,
+    may_borrow: bool,
     /// Whether to do without the members that are full, at the price of a narrower stripe.
     pub may_narrow: bool,
     /// Whether to do without any number of them.
@@ -82,7 +77,7 @@ pub(crate) struct Wait {
 impl Wait {
     /// For a save that has been waiting for nodes, and not for room.
     pub fn with_new_patience(self, now: Instant) -> Wait {
-        Wait { in_touch_since: now, last: now, hopeless: Duration::ZERO, ..self }
+        Wait { in_touch_since: now, last: now, ..self }
     }
 
     /// Long enough to settle for a worse stripe.
@@ -93,7 +88,8 @@ impl Wait {
     /// Those that have waited longer may fill the disks further, so room that comes free goes to them first,
     /// though there is no queue. That holds only if they may go further by more than a fragment.
     pub fn urgency(self) -> f64 {
-        self.seniority.div_duration_f64(SENIORITY_TIME).min(1.0) * URGENCY_MAX
+        let urgency = self.seniority.div_duration_f64(SENIORITY_TIME).min(1.0) * URGENCY_MAX;
+        if self.may_borrow { urgency } else { 0.0 }
     }
 }
 
@@ -117,11 +113,6 @@ impl Log {
         self.0.failed_for_room.get().is_some_and(|at| self.0.view.host().now() - at < VERDICT_LIFETIME)
     }
 
-    /// While this is set, a save that finds no room waits for some. The disks do not report such room as garbage.
-    pub fn expect_remnants_freed(&self, is_expected: bool) {
-        self.0.expects_remnants_freed.set(is_expected);
-    }
-
     /// Whether saves of so many bytes are likely to succeed. Nothing is set aside for them, so that is no promise.
     pub fn expects_room_for(&self, bytes: usize) -> bool {
         let UserSpace { total_bytes, free_bytes } = self.space();
@@ -139,7 +130,7 @@ impl Log {
         let (disks, garbage_bytes) = (self.0.view.cluster_space(), self.0.view.cluster_reclaimable_bytes());
         // Managers count the garbage on all disks, but only the disks that are up count as used.
         let share_up = (disks.configured_bytes as f64 / self.configured_bytes()).min(1.0);
-        let live_bytes = disks.used_bytes.saturating_sub((garbage_bytes as f64 * share_up) as u64);
+        let live_bytes = disks.staying_bytes().saturating_sub((garbage_bytes as f64 * share_up) as u64);
         disks.fillable_bytes().saturating_sub(live_bytes)
     }
 
@@ -162,23 +153,16 @@ impl Log {
         if is_cut_off {
             wait = wait.with_new_patience(now);
         }
-        let (pause, may_get_room) = (now - wait.last, self.may_get_room(bytes));
-        if !may_get_room {
-            wait.hopeless += pause;
-        }
-        let is_churning = self.is_churning();
-        if may_get_room || is_churning || self.free_disk_bytes() > 0 {
-            wait.seniority += pause;
-        }
-        wait.seniority = wait.seniority.max(of_file.get(now));
+        let is_room_coming = self.is_room_coming(bytes);
+        wait.hoped_at = is_room_coming.then_some(now).or(wait.hoped_at);
+        wait.seniority = (wait.seniority + (now - wait.last)).max(of_file.get(now));
         of_file.0.set((wait.seniority, now));
         host.meters().add("log_waits_for_space", 1);
-        let patience = if is_churning { PATIENCE_WITH_CHURN } else { PATIENCE_WITH_DELETES };
         let waited = now - wait.in_touch_since;
-        let has_waited_enough = waited >= patience && wait.hopeless >= HOPELESS_TIME_MIN;
-        if !may_get_room && (has_waited_enough || self.is_full() && !is_cut_off)
-            || waited >= PATIENCE_WITH_CLEANER
-        {
+        // Room that the cleaner has just won is in nobody's report until the next renewal.
+        let are_reports_current = waited >= DELETE_NEWS_TIME
+            && wait.hoped_at.is_none_or(|at| now - at >= lease_times::RENEWAL_OVERDUE);
+        if !is_room_coming && (are_reports_current || self.is_full() && !is_cut_off) || waited >= WAIT_MAX {
             tracing::debug!(waited = ?(now - wait.began), space = ?self.0.view.cluster_space(),
                 garbage_bytes = self.0.view.cluster_garbage().bytes, "a save has found no room");
             self.0.failed_for_room.set(Some(now));
@@ -189,7 +173,7 @@ impl Log {
         let may_narrow = wait.is_long() && self.has_room_within(disks.usable_bytes);
         // Unequal disks are filled by nothing but narrow stripes.
         let may_mirror = may_narrow && (disks.stranded_bytes > 0 || now - wait.began >= PATIENCE_FOR_PARITY);
-        Ok(Wait { may_narrow, may_mirror, ..wait })
+        Ok(Wait { may_borrow: self.does_live_data_fit(), may_narrow, may_mirror, ..wait })
     }
 
     /// Whether this node's figures are old, or the room that they show may be on nodes that only it cannot reach.
@@ -200,31 +184,27 @@ impl Log {
                 && map.members.keys().any(|&node| map.is_up(node) && !view.is_responsive(node))
     }
 
-    /// Whether there is garbage to collect, or room that may come within reach as slots move or nodes return.
-    fn may_get_room(&self, bytes: usize) -> bool {
+    /// Whether enough is about to come free, or is free and about to come within reach.
+    fn is_room_coming(&self, bytes: usize) -> bool {
         let (view, map) = (&self.0.view, self.0.view.map());
-        let mut slots = map.groups.iter().flat_map(|group| &group.slots);
-        let (disks, garbage_bytes) = (view.cluster_space(), view.cluster_reclaimable_bytes());
-        let is_sweep_due = view.last_return().is_some_and(|at| view.host().now() - at < PATIENCE_WITH_SWEEP);
+        let disks = view.cluster_space();
+        let coming_bytes = view.cluster_reclaimable_bytes().saturating_add(disks.leaving_bytes);
         // What has been borrowed from the reserve is paid back first.
         let needed_bytes = disks.stored_bytes().saturating_add(disk_bytes_for(bytes, full_width(&map)));
-        garbage_bytes
-            > needed_bytes.saturating_sub(disks.fillable_bytes()).max(
-                disks.capacity_bytes.saturating_sub(disks.stranded_bytes) / 1000
-                    * GARBAGE_WORTH_A_WAIT_PERMILLE,
-            )
-            || self.0.expects_remnants_freed.get()
+        let least_bytes =
+            disks.capacity_bytes.saturating_sub(disks.stranded_bytes) / 1000 * ROOM_WORTH_A_WAIT_PERMILLE;
+        let is_unsettled =
+            |slot: &Slot| slot.previous.is_some() || !slot.is_vacant() && !map.is_up(slot.node);
+        coming_bytes > needed_bytes.saturating_sub(disks.fillable_bytes()).max(least_bytes)
             || self.has_room_within(disks.fillable_bytes())
-                && (is_sweep_due
-                    || slots
-                        .any(|slot| slot.previous.is_some() || !slot.is_vacant() && !map.is_up(slot.node)))
+                && (disks.unswept_bytes > 0
+                    || map.groups.iter().flat_map(|group| &group.slots).any(is_unsettled))
     }
 
-    /// Whether the live data would fit but for files that have probably been deleted already. Their room takes a
-    /// second or two to come free, and until then saves may borrow it from the reserve.
-    fn is_churning(&self) -> bool {
+    /// Under steady churn, as much as has lately come free has been deleted already, and is only waiting to be reaped.
+    fn does_live_data_fit(&self) -> bool {
         let disks = self.0.view.cluster_space();
-        disks.freed_bytes > self.0.view.cluster_live_bytes().saturating_sub(disks.fillable_bytes())
+        self.0.view.cluster_live_bytes().saturating_sub(disks.freed_bytes) < disks.fillable_bytes()
     }
 
     /// Whether the disks have a fair part of `limit_bytes` free, wherever that may be.

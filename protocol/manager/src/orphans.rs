@@ -4,7 +4,7 @@
 //! a node has claimed is not put to the others again until that node lets go of it.
 
 use std::cell::RefCell;
-use std::collections::{BTreeMap, BTreeSet};
+use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use std::rc::Rc;
 use std::time::Duration;
 
@@ -18,6 +18,8 @@ use crate::{Failure, Manager};
 
 /// Between losing its name and being asked about, so that an open that had looked it up still works.
 const GRACE: Duration = Duration::from_secs(1);
+/// An orphan's grace begins when it is listed. On crowded disks, saves are waiting for its room.
+const CROWDED_LISTING_GAP: Duration = Duration::from_millis(200);
 /// A node that is away keeps what it may have open for this long.
 const ABSENCE_MAX: Duration = Duration::from_secs(600);
 const ORPHANS_PER_ROUND_MAX: usize = 16_384;
@@ -47,16 +49,24 @@ impl Orphans {
 impl Manager {
     pub(crate) async fn reap_orphans(self: Rc<Self>) -> Result<(), Failure> {
         self.unblocked.wait_until(|| self.roll_called.get()).await;
-        let mut from = Ino::default();
+        let (mut from, mut in_grace) = (Ino::default(), VecDeque::<(_, Vec<Ino>)>::new());
         loop {
             let added = self.orphans.added.notified();
-            let round = self.applied(|state| state.orphans(from, ORPHANS_PER_ROUND_MAX)).await;
-            if round.is_empty() && from == Ino::default() {
+            let mut listed = self.applied(|state| state.orphans(from, ORPHANS_PER_ROUND_MAX)).await;
+            if listed.is_empty() && from == Ino::default() {
                 added.await;
                 continue;
             }
-            from = round.get(ORPHANS_PER_ROUND_MAX - 1).map_or(Ino::default(), |last| Ino(last.0 + 1));
-            self.host().sleep(GRACE).await;
+            from = listed.get(ORPHANS_PER_ROUND_MAX - 1).map_or(Ino::default(), |last| Ino(last.0 + 1));
+            listed.retain(|ino| in_grace.iter().all(|(_, earlier)| earlier.binary_search(ino).is_err()));
+            in_grace.push_back((self.host().now() + GRACE, listed));
+            let is_crowded = self.view.cluster_space().crowded_bytes > 0 && from == Ino::default();
+            self.host().sleep(if is_crowded { CROWDED_LISTING_GAP } else { GRACE }).await;
+            let due = std::iter::from_fn(|| in_grace.pop_front_if(|(end, _)| *end <= self.host().now()));
+            let round = Vec::from_iter(due.flat_map(|(_, orphans)| orphans));
+            if round.is_empty() {
+                continue;
+            }
             // While names are in doubt, an orphan may have one in another shard that its link count knows nothing of.
             self.view.map_changed().wait_until(|| self.view.map().names_doubted_at.is_none()).await;
 

@@ -76,6 +76,11 @@ pub struct Space {
     pub owed_bytes: u64,
     /// What has been deleted in the last few seconds. Under steady churn, about as much is still on its way out.
     pub freed_bytes: u64,
+    /// The part of `used_bytes` that its disk is about to let go of: the slots that have passed to other nodes, where
+    /// they count too, and what it had kept only for backups when it was restarted.
+    pub leaving_bytes: u64,
+    /// The part of `used_bytes` that may have been deleted while its node was away. Its sweep is finding out.
+    pub unswept_bytes: u64,
     /// The capacity of those nodes that have next to no room left for users.
     pub crowded_bytes: u64,
     /// Only in the sum for a cluster: the part of `usable_bytes` that cannot be filled, because the disks are unequal.
@@ -86,6 +91,11 @@ impl Space {
     /// What is taken, without what is owed.
     pub fn stored_bytes(self) -> u64 {
         self.used_bytes.saturating_sub(self.owed_bytes)
+    }
+
+    /// What is used, with each fragment counted only where it will stay.
+    pub fn staying_bytes(self) -> u64 {
+        self.used_bytes.saturating_sub(self.leaving_bytes)
     }
 
     /// The same disks, if the margin of their metadata may be taken.
@@ -101,9 +111,9 @@ impl Space {
         match standing {
             Standing::Serving => self,
             Standing::Draining => {
-                let Space { used_bytes, metadata_bytes, margin_bytes, owed_bytes, freed_bytes, .. } = self;
+                let Space { metadata_bytes, margin_bytes, owed_bytes, freed_bytes, .. } = self;
                 Space {
-                    used_bytes,
+                    used_bytes: self.staying_bytes(),
                     metadata_bytes,
                     margin_bytes,
                     owed_bytes,
@@ -141,6 +151,8 @@ impl std::iter::Sum for Space {
             idle_bytes: all.idle_bytes.saturating_add(part.idle_bytes),
             owed_bytes: all.owed_bytes.saturating_add(part.owed_bytes),
             freed_bytes: all.freed_bytes.saturating_add(part.freed_bytes),
+            leaving_bytes: all.leaving_bytes.saturating_add(part.leaving_bytes),
+            unswept_bytes: all.unswept_bytes.saturating_add(part.unswept_bytes),
             crowded_bytes: all.crowded_bytes.saturating_add(part.crowded_bytes),
             stranded_bytes: all.stranded_bytes.saturating_add(part.stranded_bytes),
         })

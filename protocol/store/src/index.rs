@@ -149,10 +149,31 @@ impl Entries {
     }
 }
 
+/// What some fragments take in each group.
+#[derive(Default)]
+pub struct BytesByGroup(BTreeMap<GroupId, u64>);
+
+impl BytesByGroup {
+    pub fn add(&mut self, fragment: Fragment) {
+        *self.0.entry(fragment.segment.group).or_default() += format::footprint(fragment.blocks());
+    }
+
+    pub fn remove(&mut self, fragment: Fragment) {
+        self.0
+            .entry(fragment.segment.group)
+            .and_modify(|bytes| *bytes -= format::footprint(fragment.blocks()));
+    }
+
+    pub fn sum(&self, is_counted: impl Fn(GroupId) -> bool) -> u64 {
+        self.0.iter().filter(|&(&group, _)| is_counted(group)).map(|(_, bytes)| bytes).sum()
+    }
+}
+
 #[derive(Default)]
 pub struct Index {
     /// No group is empty.
     groups: BTreeMap<GroupId, BTreeMap<Key, Stored>>,
+    pub group_bytes: BytesByGroup,
     zones: u32,
     free_cells: FreeRanges,
     warm: FreeRanges,
@@ -186,6 +207,9 @@ impl Index {
         }
         drop(ranges);
         gaps.iter().for_each(|gap| index.holes.add(gap.clone()));
+        for it in &entries.0 {
+            index.group_bytes.add(it.stored.fragment(it.group, it.key));
+        }
         index.groups = entries.into_groups();
         (index, gaps)
     }
@@ -198,15 +222,17 @@ impl Index {
 
     /// Returns the claim of the copy that it replaces.
     pub fn insert(&mut self, fragment: Fragment, place: Place) -> Option<Claim> {
-        let (group, key) = (fragment.segment.group, Key::of(fragment));
-        let old = self.groups.entry(group).or_default().insert(key, Stored::new(fragment, place));
-        old.map(|old| old.claim(group, key))
+        let (group, old) = (fragment.segment.group, self.remove(fragment));
+        self.groups.entry(group).or_default().insert(Key::of(fragment), Stored::new(fragment, place));
+        self.group_bytes.add(fragment);
+        old
     }
 
     pub fn remove(&mut self, fragment: Fragment) -> Option<Claim> {
         let (group, key) = (fragment.segment.group, Key::of(fragment));
         let fragments = self.groups.get_mut(&group)?;
         let old = fragments.remove(&key)?;
+        self.group_bytes.remove(old.fragment(group, key));
         if fragments.is_empty() {
             self.groups.remove(&group);
         }

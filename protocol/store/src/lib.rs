@@ -130,6 +130,7 @@ impl Store {
         store.serve();
         view.host().spawn(store.clone().commit_for_ever(recovered.next_batch));
         view.host().spawn(store.clone().watch_disk());
+        view.host().spawn(store.clone().report_as_slots_move());
         view.host().spawn(store.clone().sample_while_failing());
         Ok(store)
     }

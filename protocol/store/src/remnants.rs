@@ -18,7 +18,7 @@ use larkfs_stripe::Fragment;
 use crate::Store;
 use crate::commit::Change;
 use crate::format::Entry;
-use crate::index::{Claim, Index};
+use crate::index::{BytesByGroup, Claim, Index};
 
 /// Only for a store that holds nothing else, since a drained machine must get its disk back.
 const KEPT_TIME: Duration = Duration::from_secs(3600);
@@ -38,13 +38,16 @@ pub struct Remnants {
     bytes: u64,
     /// The ranks of the fragments that were remnants before the store was opened.
     earlier: BTreeMap<Fragment, u64>,
+    pub earlier_bytes: BytesByGroup,
     last_rank: u64,
 }
 
 impl Remnants {
     pub fn note_found(&mut self, entry: &Entry) {
-        if entry.rank > 0 && self.earlier.len() < 2 * COUNT_MAX {
-            self.earlier.insert(entry.fragment, entry.rank);
+        if entry.rank > 0 && entry.fragment.is_valid() && self.earlier.len() < 2 * COUNT_MAX {
+            if self.earlier.insert(entry.fragment, entry.rank).is_none() {
+                self.earlier_bytes.add(entry.fragment);
+            }
             self.last_rank = self.last_rank.max(entry.rank);
         }
     }
@@ -64,7 +67,8 @@ impl Remnants {
     }
 
     fn add(&mut self, fragment: Fragment, claim: Claim, now: Instant) -> Key {
-        let rank = self.earlier.remove(&fragment).unwrap_or(self.last_rank.saturating_add(1));
+        let earlier_rank = self.earlier.remove(&fragment).inspect(|_| self.earlier_bytes.remove(fragment));
+        let rank = earlier_rank.unwrap_or(self.last_rank.saturating_add(1));
         self.last_rank = self.last_rank.max(rank);
         self.all.insert((rank, claim.place.cell), (now, fragment, claim));
         self.bytes += claim.bytes;

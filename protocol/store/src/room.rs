@@ -39,6 +39,7 @@ pub struct Room {
     owed_bytes: Cell<u64>,
     /// In the present period, and in the one before.
     freed_bytes: Cell<[u64; 2]>,
+    is_being_swept: Cell<bool>,
     /// With its headroom.
     metadata_bytes: Cell<u64>,
     /// What that could grow to when the disk was last looked at.
@@ -96,6 +97,7 @@ impl Room {
             disk_allows_bytes: Cell::new(u64::MAX),
             owed_bytes: Cell::new(0),
             freed_bytes: Cell::default(),
+            is_being_swept: Cell::new(false),
             metadata_bytes: Cell::new(0),
             disk_allows_metadata_bytes: Cell::new(u64::MAX),
             reserved_metadata_bytes: Cell::new(0),
@@ -133,7 +135,7 @@ impl Room {
             owed_bytes,
             freed_bytes: self.freed_bytes.get().iter().sum(),
             crowded_bytes: if is_crowded { capacity_bytes } else { 0 },
-            stranded_bytes: 0,
+            ..Space::default()
         }
     }
 
@@ -166,6 +168,34 @@ impl Store {
         self.0.room.space(&self.0.index.borrow())
     }
 
+    /// With the room that may soon come free, for which saves wait.
+    fn space_with_prospects(&self) -> Space {
+        let (index, map) = (self.0.index.borrow(), self.0.view.map());
+        let has_left = |id| map.group(id).is_some_and(|group| group.slot_of(self.0.view.me()).is_none());
+        let mut space = Space { leaving_bytes: index.group_bytes.sum(has_left), ..self.space() };
+        if self.0.room.is_being_swept.get() {
+            space.leaving_bytes += index.remnants.earlier_bytes.sum(|group| !has_left(group));
+            space.unswept_bytes = index.group_bytes.sum(|_| true);
+        }
+        space
+    }
+
+    /// Call this as a sweep of all fragments begins and ends. The remnants that it leaves may be last copies, and so count as used.
+    pub fn note_sweep(&self, is_under_way: bool) {
+        self.0.room.is_being_swept.set(is_under_way);
+        if !is_under_way {
+            self.0.index.borrow_mut().remnants.earlier_bytes = Default::default();
+        }
+        self.report_space();
+    }
+
+    pub(crate) async fn report_as_slots_move(self) {
+        loop {
+            self.0.view.map_changed().notified().await;
+            self.report_space();
+        }
+    }
+
     /// Tells the store what metadata takes of its capacity, and returns how much more it may take.
     pub fn share_with_metadata(&self, bytes: u64) -> MetadataRoom {
         let Room { configured_bytes, metadata_bytes, disk_allows_metadata_bytes, .. } = &self.0.room;
@@ -177,7 +207,7 @@ impl Store {
             disk_allows_metadata_bytes.update(|allowed| allowed.saturating_add(bytes));
         }
         if earlier_bytes.max(bytes) > metadata_allowance_bytes(*configured_bytes) {
-            self.0.view.update_report(|report| report.space = self.space());
+            self.0.view.update_report(|report| report.space = self.space_with_prospects());
             self.give_back_freed_space();
         }
         MetadataRoom {
@@ -241,7 +271,7 @@ impl Store {
     }
 
     pub(crate) fn report_space(&self) {
-        let (space, meters) = (self.space(), self.0.view.host().meters());
+        let (space, meters) = (self.space_with_prospects(), self.0.view.host().meters());
         self.0.view.update_report(|report| (report.is_store_open, report.space) = (true, space));
         meters.set("store_capacity_bytes", space.capacity_bytes);
         meters.set("store_used_bytes", self.stored_bytes());
