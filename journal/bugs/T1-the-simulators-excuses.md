@@ -17,9 +17,9 @@ The planted bug `saves-do-not-wait-for-the-cleaner` fails 6 of the first 16 cram
 
 **What it found.** Nothing new in the system. The refusals in 60 cramped seeds all came at 99% or more.
 
-**What is left.** The drills on real mounts with `--may-fill` still excuse any `ENOSPC` of a write, since their records do not say how full the cluster was.
-`a_drill_that_may_fill_its_disks_does_not_excuse_a_refusal_on_empty_ones` gives their judge a record whose only write is refused, and is expected to fail.
-No cure was tried. The drills would have to note the fill as they run, and a rule that judged it would also meet the refusals of B3 and B4, which are open and come by chance.
+**On real mounts,** the drills with `--may-fill` went on excusing any `ENOSPC` of a write, since their records did not say how full the cluster was. Each recorder now notes what `df` says, four times a second,
+and the simulator's rule judges by that (`lab/check/src/fills.rs`). A record with no such note excuses nothing. Test: `a_drill_that_may_fill_its_disks_does_not_excuse_a_refusal_on_empty_ones`.
+It takes `df` at its word, which the simulator does not.
 
 **Cost.** None for users.
 

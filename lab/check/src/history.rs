@@ -351,9 +351,23 @@ pub struct Outage {
 /// A line of a recording. A call's beginning is noted before it is made, since it may never return.
 #[derive(Debug, Clone, PartialEq, Serialize, Deserialize)]
 pub enum Line {
-    Began { id: u64, node: usize, at: Nanos, call: Call },
-    Ended { id: u64, at: Nanos, reply: Reply },
+    Began {
+        id: u64,
+        node: usize,
+        at: Nanos,
+        call: Call,
+    },
+    Ended {
+        id: u64,
+        at: Nanos,
+        reply: Reply,
+    },
     Outage(Outage),
+    /// What `df` calls used, with one more save.
+    Fill {
+        at: Nanos,
+        percent: u64,
+    },
 }
 
 #[derive(Debug, Clone, Default)]
@@ -419,6 +433,7 @@ impl History {
                     }
                 }
                 Line::Outage(outage) => history.outages.push(outage),
+                Line::Fill { .. } => {}
             }
         }
         history.events.sort_by_key(|event| event.began);

@@ -6,6 +6,7 @@
 
 mod content;
 mod doors;
+mod fills;
 mod history;
 mod mapping;
 mod mount;
@@ -16,6 +17,7 @@ mod rules;
 pub mod snapshots;
 mod workload;
 
+pub use fills::Fills;
 pub use history::{Call, Event, History, Line, Nanos, Outage, OutageKind, Reply};
 pub use mount::{Access, Fault, Grip, Label, LockKind, Mount};
 pub use posix::PosixMount;

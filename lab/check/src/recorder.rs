@@ -4,14 +4,18 @@ use std::fs::{self, File};
 use std::io::{self, Write};
 use std::path::{Path, PathBuf};
 use std::sync::Mutex;
+use std::sync::mpsc::{self, RecvTimeoutError};
 use std::thread;
+use std::time::Duration;
 
 use futures::executor::block_on;
 use nix::unistd::{Uid, setfsuid};
 use rustix::thread::{capabilities, set_capabilities};
 
 use crate::workload::Sight;
-use crate::{Fault, Line, Part, Plan, PosixMount, Worker};
+use crate::{Fault, Line, Mount, Part, Plan, PosixMount, Worker};
+
+const FILL_INTERVAL: Duration = Duration::from_millis(250);
 
 impl Part {
     /// A lost lock stops the changes of its user and of root. So the calling thread, and those that it starts, become a
@@ -82,9 +86,32 @@ impl Recording {
         });
     }
 
+    /// Notes how full the file system is during `work`.
+    pub fn noting_fills<T>(&self, dir: &Path, plan: Plan, work: impl FnOnce() -> T) -> T {
+        thread::scope(|scope| {
+            let (_at_work, end) = mpsc::channel::<()>();
+            scope.spawn(move || {
+                let clock = PosixMount::new(PathBuf::from(dir));
+                loop {
+                    if let Ok(space) = rustix::fs::statvfs(dir) {
+                        let blocks = space.f_blocks - space.f_bavail + plan.file_bytes_max / space.f_frsize;
+                        self.note(Line::Fill {
+                            at: clock.now(),
+                            percent: blocks * 100 / space.f_blocks.max(1),
+                        });
+                    }
+                    if end.recv_timeout(FILL_INTERVAL) != Err(RecvTimeoutError::Timeout) {
+                        return;
+                    }
+                }
+            });
+            work()
+        })
+    }
+
     /// Deletes what is kept, and then tries to save until that works. Nothing else may be running.
     pub fn make_room(&self, dir: &Path, plan: Plan, node: usize) -> Result<(), Fault> {
-        block_on(self.worker(dir, plan, node).make_room())
+        self.noting_fills(dir, plan, || block_on(self.worker(dir, plan, node).make_room()))
     }
 
     /// Deletes a fifth of what is kept. Other workers may be running.
@@ -106,6 +133,6 @@ impl Recording {
         let worker = self.worker(dir, plan, node);
         // If this fails, so does the save, and that is recorded.
         drop(block_on(worker.attach()));
-        block_on(worker.save_once_more());
+        self.noting_fills(dir, plan, || block_on(worker.save_once_more()));
     }
 }

@@ -122,7 +122,6 @@ fn a_node_that_is_away_keeps_its_deleted_files_for_ten_minutes_and_never_misread
 }
 
 /// The record has no write that could have filled anything.
-#[larkfs_bugs::open(T1, "the refusal was excused")]
 #[test]
 fn a_drill_that_may_fill_its_disks_does_not_excuse_a_refusal_on_empty_ones() {
     let scratch = tempfile::tempdir().unwrap();

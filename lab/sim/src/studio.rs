@@ -6,7 +6,7 @@ use std::rc::Rc;
 use std::time::Duration;
 
 use larkfs_base::Ino;
-use larkfs_check::{Line, Mount, Nanos, Outage, OutageKind, Part, Worker, snapshots};
+use larkfs_check::{Fills, Line, Mount, Nanos, Outage, OutageKind, Part, Worker, snapshots};
 use larkfs_host::{Host, Task};
 use larkfs_kernel::Linux;
 use larkfs_map::Petition;
@@ -18,7 +18,7 @@ use crate::archive::Archive;
 use crate::client::{self, start_node};
 use crate::kernel::KernelMount;
 use crate::mount::{SimulatedMount, WORKERS_UID};
-use crate::room::Fills;
+use crate::room::fill_percent;
 
 /// A node recovers from these by itself, which would hide a missing sync from the clients.
 pub const SIGNS_OF_FORGETTING: [&str; 2] = ["council_disks_erased", "replica_forgot_entries"];
@@ -369,7 +369,7 @@ impl Studio {
         self.world.run_for(TICK);
         (0..self.stations.len()).for_each(|index| self.supervise(index));
         self.note_leases();
-        let percent = Fills::measure(self);
+        let percent = fill_percent(self);
         self.fills.note(self.world.now(), percent);
     }
 

@@ -8,7 +8,7 @@ use std::{env, fs};
 
 use anyhow::{Context, Result, bail, ensure};
 use clap::ValueEnum;
-use larkfs_check::{Event, History, PosixMount, Recording};
+use larkfs_check::{Event, Fills, History, PosixMount, Recording};
 use larkfs_cluster::{Cluster, Link, Options, Scope};
 
 use super::drill::{Drill, Stage, Struck};
@@ -145,17 +145,19 @@ impl Local {
     fn judge(&self, dir: &Path, struck: &[Struck], verdict: &mut Verdict) -> Result<()> {
         let mut records: Vec<PathBuf> = fs::read_dir(dir)?.flatten().map(|entry| entry.path()).collect();
         records.retain(|path| path.extension().is_some_and(|extension| extension == "jsonl"));
+        let lines = read_records(&records)?;
+        let fills = Fills::of(&lines);
         let history = History {
             may_fill: self.may_fill,
             new_mount: larkfs_cluster::is_new_mount(),
             buffered_reads: larkfs_cluster::is_new_mount(),
-            ..History::merge(read_records(&records)?, 0)
+            ..History::merge(lines, 0)
         };
         let timely = self.judge_stalls(&history, struck).and(self.judge_bystanders(struck));
         if let Err(stall) = &timely {
             verdict.note(stall.to_string());
         }
-        verdict.judge(&history).and(timely)
+        verdict.judge(&history, &fills).and(timely)
     }
 
     fn judge_stalls(&self, history: &History, struck: &[Struck]) -> Result<()> {

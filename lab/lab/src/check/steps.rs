@@ -8,7 +8,7 @@ use std::time::{Duration, Instant};
 use std::{fs, thread};
 
 use anyhow::{Context, Result};
-use larkfs_check::{History, Line, Nanos, Outage, OutageKind, Part, Plan, Recording};
+use larkfs_check::{Fills, History, Line, Nanos, Outage, OutageKind, Part, Plan, Recording};
 
 use super::verdict::Verdict;
 
@@ -165,7 +165,9 @@ impl Step {
                     if part != Part::Locks {
                         scope.spawn(|| recording.watch(&dir, plan, recorder.node, is_over));
                     }
-                    recording.work(&dir, plan, recorder.node, part, is_over);
+                    recording.noting_fills(&dir, plan, || {
+                        recording.work(&dir, plan, recorder.node, part, is_over)
+                    });
                 });
             }
             Step::Audit(recorder) => {
@@ -187,19 +189,24 @@ impl Step {
             }
             Step::Bystand { dir } => super::bystanders::work(&dir)?,
             Step::Judge { records, skew_ms, crashed, absent, may_fill } => {
-                let mut history = History::merge(read_records(&records)?, skew_ms * 1_000_000);
+                let lines = read_records(&records)?;
+                let fills = Fills::of(&lines);
+                let mut history = History::merge(lines, skew_ms * 1_000_000);
                 for (nodes, kind) in [(crashed, OutageKind::Crash), (absent, OutageKind::Absence)] {
                     let outages =
                         nodes.into_iter().map(|node| Outage { node, kind, from: 0, until: Nanos::MAX });
                     history.outages.extend(outages);
                 }
                 let mut verdict = Verdict::new();
-                let judged = verdict.judge(&History {
-                    may_fill,
-                    new_mount: larkfs_cluster::is_new_mount(),
-                    buffered_reads: larkfs_cluster::is_new_mount(),
-                    ..history
-                });
+                let judged = verdict.judge(
+                    &History {
+                        may_fill,
+                        new_mount: larkfs_cluster::is_new_mount(),
+                        buffered_reads: larkfs_cluster::is_new_mount(),
+                        ..history
+                    },
+                    &fills,
+                );
                 let first = std::path::absolute(&records[0])?;
                 verdict.keep_if_failed(first.parent().unwrap_or(Path::new("/")), [judged])?;
             }

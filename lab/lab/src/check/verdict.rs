@@ -5,7 +5,7 @@ use std::io::Write;
 use std::path::Path;
 
 use anyhow::{Context, Result, ensure};
-use larkfs_check::History;
+use larkfs_check::{Fills, History};
 
 const FILE_NAME: &str = "verdict";
 const VIOLATIONS_SHOWN: usize = 10;
@@ -31,8 +31,9 @@ impl Verdict {
     }
 
     /// Fails if the history breaks a promise.
-    pub fn judge(&mut self, history: &History) -> Result<()> {
-        let report = larkfs_check::check(history);
+    pub fn judge(&mut self, history: &History, fills: &Fills) -> Result<()> {
+        let mut report = larkfs_check::check(history);
+        fills.check(history, &mut report);
         let unanswered = history.events.iter().filter(|event| event.reply.is_none()).count();
         let (calls, failed) =
             (history.events.len(), history.events.iter().filter(|it| it.is_error()).count());
