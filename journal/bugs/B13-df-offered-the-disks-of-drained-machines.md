@@ -20,3 +20,5 @@ The capacity in status and in the metrics no longer includes drained machines.
 ## Review
 A second tester drained one of four and one of six real nodes during saves, with the rest left 74% to 86% full, and then added up to six more drained machines. Every drain ended, no save failed during one, and what `df` offered afterwards could be filled.
 Where the rest were left 86% full, `df` fell to nothing for a while, status said `full`, and `fallocate` of 2 MiB gave `ENOSPC` in 7 of 33 and 9 of 15 calls, although saves of that size succeeded. Before the fix, the same run on six nodes had none of that.
+
+A slot that moves [now counts only at its heir](../waiting-for-room.md).

@@ -97,3 +97,5 @@ On the full cluster, a node that had just restarted gave `ENOSPC` after 2 s. Eve
 - A save waits only for its own node's sweep. When two nodes came back 14 s after the others had mounted, saves were refused after 94 and 95 MiB, and 7 and 9 more fitted 25 s later. With lags of 5 and 10 s, all the room was filled at once.
   By reasoning, the fixed wait of 30 s would have covered that lag, but not a longer one.
 - For under a second after the whole cluster had started, `df` showed it as empty.
+
+These waits have since been replaced by [one rule](../waiting-for-room.md), under which every node waits for every other's remnants, and `df` counts them as free.
