@@ -1,0 +1,28 @@
+# The recovery guide as numbered steps
+
+## The problem
+What to do in a disaster was spread over five sections of the operations guide, as conditions and exceptions in the order in which they had been found. An operator has only a verdict to start from.
+So [the guide](../docs/recovery.md) now has one list of steps for each, and `operations/recovery_guide.py` follows them on seven real nodes. Its operator knows which machines are dead, and otherwise only what the commands print.
+
+## What the runs showed
+Each cluster had 28 files of 700 kB. A run must end in `ok` and a clean `fsck`, and every file that was not named must read right.
+
+| Harm | Outcome |
+|---|---|
+| One machine dead; a full cluster | Nothing lost |
+| Three dead; three wiped | The lost files were named, and the rest were right |
+| Five dead | No file had enough fragments. `ok` again once two machines had been added |
+| Only five backups of different ages, one empty machine and one dead | All 28 back. Four files that were saved between the backups were named as lost |
+| Two histories, keeping the earlier; keeping the later | All files of that history back |
+
+Following the text corrected it in four places.
+- Backups from one stop start by themselves only if none is missing. Six copies of seven waited for the seventh, since a copy needs a witness.
+- A node of the other history stops itself, and `accept-loss` then waits for it. systemd would have started it again, but the steps did not say to.
+- With five of seven dead, one new machine was not enough for `ok`, although status says "add one".
+- If the root's shard and a directory's both have no copy, nothing is left by which to name that directory. Four files were gone in that way, which is an inference from the counts.
+
+The steps for `forming` and for swapped disks, and those for two sides of a switch, were not followed again. `second_founder.py`, `swapped_seats.py` and `restores_and_gone_machines.py` cover those cases.
+
+## Rough edges that are left
+- A copy that waits for a witness logs that once for each shard.
+- Status said "files whose loss was accepted are still there" after they had been deleted. By the code, they are kept for ten minutes for the dead machines.
