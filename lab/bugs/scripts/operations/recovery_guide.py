@@ -2,10 +2,20 @@
 
     recovery_guide.py dead|full|three_dead|three_wiped|most_dead|only_backups|monday|tuesday
 
-Exits 1 if the steps do not end in `ok`, if a file that they have not named reads wrong, or if they name one that some disk
-still had. Exits 0 otherwise.
+Exits 1 if the steps do not end in `ok`, if a file that they have not named reads wrong, or if they name one
+that some disk still had. Exits 0 otherwise.
 """
-from common import *
+
+import hashlib
+import os
+import random
+import re
+import signal
+import sys
+import time
+from pathlib import Path
+
+from common import brief, fill, judge, read_back, run, say, status
 
 ALL = range(7)
 
@@ -42,7 +52,8 @@ class Operator:
             self.start([it for it in ALL if it not in self.gone and self.cluster.processes[it].poll() is not None])
             self.accept_loss()
             for index in self.gone:
-                if not self.cluster.wait(self.cluster.is_ok, 8) and "have found no other node" in brief(self.cluster.status()):
+                self.cluster.wait(self.cluster.is_ok, 8)
+                if "have found no other node" in brief(self.cluster.status()):
                     self.put_back(None, [index])
                     self.start([index])
 
@@ -53,7 +64,7 @@ class Operator:
             pass
         if "begin again empty" in text:
             self.outcomes.add("No such file or directory")
-        for kind, path in (line.split(maxsplit=1) for line in text.splitlines() if line.startswith(("lost ", "dangling "))):
+        for kind, path in re.findall(r"^(lost|dangling) +(.+)", text, re.MULTILINE):
             self.named.add(path := path.removeprefix(self.cluster.mounts[0]).lstrip("/"))
             if kind == "lost":
                 os.unlink(f"{self.cluster.mounts[0]}/{path}")
@@ -87,7 +98,8 @@ class Operator:
 
 
 def full(operator):
-    assert "No space" in run("dd", "if=/dev/urandom", f"of={operator.cluster.mounts[0]}/flood", "bs=1M", "conv=fsync")[1]
+    flood = f"{operator.cluster.mounts[0]}/flood"
+    assert "No space" in run("dd", "if=/dev/urandom", f"of={flood}", "bs=1M", "conv=fsync")[1]
 
 
 def three_wiped(operator):
@@ -109,7 +121,7 @@ def only_backups(operator):
 
 
 def two_histories(operator):
-    """After a restore, the last machine gets its original disk back. Returns the files of Tuesday, and those since the restore."""
+    """After a restore, one machine gets its original disk back. Returns the files that only each history has."""
     cluster = operator.cluster
     operator.back_up("monday", ALL)
     later = operator.save("tuesday")
@@ -123,7 +135,7 @@ def two_histories(operator):
     operator.put_back(None, [6])
     original.rename(operator.data(6))
     cluster.start(6)
-    assert cluster.wait(lambda: "started from old disks" in "".join(it.read_text() for it in cluster.home.glob("*.log")))
+    assert cluster.wait(lambda: any("started from old disks" in it.read_text() for it in cluster.home.glob("*.log")))
     return later, since
 
 
@@ -144,7 +156,8 @@ def tuesday(operator):
     operator.start([0, 1, 2, 3, 4, 6, 5])
 
 
-HARMS = {"dead": lambda it: it.lose(6), "three_dead": lambda it: it.lose(4, 5, 6), "most_dead": lambda it: it.lose(2, 3, 4, 5, 6)}
+HARMS = {"dead": lambda it: it.lose(6), "three_dead": lambda it: it.lose(4, 5, 6)}
+HARMS |= {"most_dead": lambda it: it.lose(2, 3, 4, 5, 6)}
 HARMS |= {it.__name__: it for it in (full, three_wiped, only_backups, monday, tuesday)}
 
 
@@ -158,7 +171,8 @@ def case(cluster):
     kept = {path: it for path, it in operator.sums.items() if not {path, path.split("/")[0]} & operator.named}
     say(f"{len(kept)} files of {len(operator.sums)} were not named:", read := read_back(cluster.mounts[:1], kept, 20))
     may_lose = sys.argv[1] in ("three_dead", "three_wiped", "most_dead")
-    return not (is_well and operator.ask("fsck")[0] == 0 and set(read) <= operator.outcomes and (may_lose or kept == operator.sums))
+    is_right = set(read) <= operator.outcomes and (may_lose or kept == operator.sums)
+    return not (is_well and is_right and operator.ask("fsck")[0] == 0)
 
 
 judge(case, len(ALL), "--capacity", "48MiB")
