@@ -63,7 +63,7 @@ impl Mark {
 /// Reads cells that should be numbered from `first`, or says what is wrong with them.
 pub fn runs(bytes: &[u8], first: u64) -> Result<Vec<Run>, String> {
     if !(bytes.len() as u64).is_multiple_of(CELL_BYTES) {
-        return Err(format!("{} bytes are not whole cells", bytes.len()));
+        return Err(format!("cell {} is cut short", first + bytes.len() as u64 / CELL_BYTES));
     }
     let mut runs: Vec<Run> = Vec::new();
     for (cell, position) in bytes.as_chunks::<8>().0.as_chunks::<3>().0.iter().zip(first..) {

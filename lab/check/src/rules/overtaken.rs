@@ -1,7 +1,7 @@
-//! A node's unsaved writes fail if another node rewrites their file while it is away.
+//! A node's unsaved writes fail if another node rewrites their file while it is away, or if it crashes.
 
 use super::failures::LOCK_NEWS_TIME;
-use crate::history::{Session, Shared};
+use crate::history::{Edit, Session, Shared};
 use crate::{Call, Event, History, Nanos, OutageKind};
 
 /// Whether `failed` went through a descriptor that was open when such writes were dropped.
@@ -19,15 +19,12 @@ pub(super) fn excuses(history: &History, failed: &Event) -> bool {
         }
         Call::Read { file, .. } => (file, failed.began),
         Call::Touch { file, mapped_at, .. } => (file, mapped_at),
+        Call::Edit { id, .. } | Call::Look { id, .. } => return has_lost_edits(history, failed, id),
         _ => return false,
     };
-    // Appends overtake nothing.
-    if matches!(file, Shared::Log(_)) {
-        return false;
-    }
-    let is_absence = |it: &&crate::Outage| it.node == failed.node && it.kind == OutageKind::Absence;
-    history.outages.iter().filter(is_absence).any(|absence| {
-        let news_end = absence.until.saturating_add(LOCK_NEWS_TIME);
+    history.outages.iter().filter(|it| it.node == failed.node).any(|absence| {
+        let news_time = if absence.kind == OutageKind::Crash { 0 } else { LOCK_NEWS_TIME };
+        let news_end = absence.until.saturating_add(news_time);
         let has_unsaved_write = |is_own: bool| {
             writes().any(|(write, its_file, session)| {
                 its_file == file
@@ -36,10 +33,28 @@ pub(super) fn excuses(history: &History, failed: &Event) -> bool {
                     && !is_saved_before(history, write, session, absence.from)
             })
         };
-        absence.from <= failed.ended
-            && opened_by <= news_end
-            && has_unsaved_write(true)
-            && has_unsaved_write(false)
+        let are_dropped = || match absence.kind {
+            // Appends overtake nothing.
+            OutageKind::Absence => !matches!(file, Shared::Log(_)) && has_unsaved_write(false),
+            kind => kind == OutageKind::Crash,
+        };
+        absence.from <= failed.ended && opened_by <= news_end && has_unsaved_write(true) && are_dropped()
+    })
+}
+
+/// Whether the node has crashed with an edit of the stencil unsaved.
+fn has_lost_edits(history: &History, failed: &Event, stencil: u64) -> bool {
+    let crashes = history.outages.iter().filter(|it| it.node == failed.node && it.kind == OutageKind::Crash);
+    crashes.filter(|crash| crash.from <= failed.ended).any(|crash| {
+        let mut earlier =
+            history.events.iter().rev().filter(|it| it.node == failed.node && it.began <= crash.until);
+        let is_last_unsaved = earlier.find_map(|event| match event.call {
+            Call::Edit { id, edit } if id == stencil => {
+                Some(!event.is_done() || matches!(edit, Edit::Write { .. } | Edit::Speckle { .. }))
+            }
+            _ => None,
+        });
+        is_last_unsaved == Some(true)
     })
 }
 
