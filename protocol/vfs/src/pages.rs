@@ -149,6 +149,12 @@ impl FilePages {
         Some(self.lock(0..0)).filter(|it| it.begin_serving(patience))
     }
 
+    pub async fn cut_ended(&self) {
+        while self.is_kept_serving() {
+            let _ = self.host.timeout(STUCK_AFTER, self.changed.notified()).await;
+        }
+    }
+
     pub fn is_kept_serving(&self) -> bool {
         self.locked
             .borrow()

@@ -17,7 +17,7 @@ use crate::errands::Errand;
 use crate::error::{Error, Result};
 use crate::ids::{ErrandId, Vnode};
 use crate::kernel::{Finished, KernelCopy};
-use crate::pages::{FilePages, Locked, STUCK_AFTER};
+use crate::pages::{FilePages, STUCK_AFTER};
 use crate::types::{AttrReply, Origin};
 use crate::vfs::Vfs;
 use crate::vnodes::{Known, rights_of};
@@ -124,17 +124,27 @@ impl Vfs {
             }
             // A cut locks every page, so no fill should be waiting for a token until it has ended.
             if *self.kernel_sizes(vnode).end() > attr.size {
+                // Each append that has aimed at the old size would raise it again.
+                let patience = if pages.is_changing() { PATIENCE } else { STUCK_AFTER };
+                let pause = match self.client.is_open_for_writing(vnode.ino())
+                    && self.client.holds_map(vnode.ino())
+                {
+                    true => self.host.timeout(patience, self.shared().pause_writes(pages.clone())).await.ok(),
+                    false => None,
+                };
+                let sizes = self.kernel_sizes(vnode);
                 // A program here may have written past that end meanwhile.
                 let present = self.client.peek(vnode.ino()).await.map(|it| it.size);
                 if present.is_ok_and(|size| size != attr.size)
                     || self.kernel_sizes(vnode) != sizes
+                    || !pages.padding.is_allowed()
                     || self.vnodes.with(vnode, |known| known.imposed_on.is_some())
                 {
                     return false;
                 }
                 let is_current =
                     self.client.holds_map(vnode.ino()) && self.client.size(vnode.ino()) == Some(attr.size);
-                serving = is_current.then(|| pages.keep_serving(PATIENCE)).flatten();
+                serving = is_current.then(|| pages.keep_serving(PATIENCE)).flatten().map(|it| (it, pause));
                 if serving.is_none() && pages.is_being_read() {
                     return false;
                 }
@@ -252,7 +262,13 @@ impl Vfs {
         has_risen
     }
 
-    async fn refresh(&self, errand: ErrandId, vnode: Vnode, attr: &Attr, serving: Option<Locked>) -> bool {
+    async fn refresh(
+        &self,
+        errand: ErrandId,
+        vnode: Vnode,
+        attr: &Attr,
+        serving: impl Sized + 'static,
+    ) -> bool {
         if !self.kernel.abilities().runs_errands {
             // Then the program's own answer has to do.
             self.vnodes
@@ -325,6 +341,8 @@ impl Vfs {
         let vfs = self.shared();
         self.host.spawn(async move {
             wait.await;
+            // Unlike a peek, this waits for a truncation whose caller has been killed.
+            let _ = vfs.client.getattr(vnode.ino()).await;
             if vfs.vnodes.get(vnode, |known| (known.rights, known.sizes) = (None, 0..=u64::MAX)).is_some() {
                 vfs.settle_unasked(vnode).await;
             }

@@ -135,6 +135,7 @@ impl Vfs {
             is_cached.then(|| (pages.begin_write(aim.clone()), Stores::ignore(&pages, aim.clone())));
         let unanswered = scopeguard::guard((), |()| self.host.spawn(pages.sweep(aim.clone())));
         let (mut stale, mut _overwriting) = (is_cached.then(|| aim.clone()), None);
+        let mut _growing = None;
         let written = async {
             let _counted = self.waiting_writes.count(self.kernel.account(origin.uid), len)?;
             self.check_quota(vnode, OPEN_FILE_GRACE).await?;
@@ -157,6 +158,8 @@ impl Vfs {
             pages.writing.originals.unpin();
             pages.writing.pauses.is_unfinished.set(may_go_on);
 
+            _growing = (aim.end > *self.kernel_sizes(vnode).start()).then(|| pages.padding.begin_growth());
+
             let start = if place == Place::End { self.client.size(vnode.ino()) } else { Some(offset) };
             let lands = start.map_or(aim.clone(), |start| start..start + len);
             stale = (!is_cached || start != Some(offset)).then(|| {
@@ -174,7 +177,6 @@ impl Vfs {
         }
         .await;
         let grows = written.is_ok() && aim.end > *self.kernel_sizes(vnode).start();
-        let _growing = grows.then(|| pages.padding.begin_growth());
         let is_in_pages = stale.is_none();
         if let Some(stale) = stale.or(pages.may_have_refilled(&aim).then(|| aim.clone())) {
             self.forget_pages(&pages, stale, grows).await;

@@ -309,3 +309,44 @@ fn only_one_machine_claims_a_job_by_renaming_it() {
         }
     });
 }
+
+/// The first 6,000 bytes exist throughout.
+#[test]
+fn appends_here_and_truncations_elsewhere_fail_no_reader() {
+    const KEPT_BYTES: usize = 6000;
+    for_each_seed(|world, stations, random| {
+        stations[0].save("log", [1; KEPT_BYTES]);
+        let programs = [(2, "append"), (1, "truncate"), (2, "load"), (2, "send")].map(|(index, role)| {
+            let Workstation { computer, linux, .. } = &stations[index];
+            let (program, host, mut random) = (linux.program(0), computer.host(), random.fork());
+            computer.spawn(async move {
+                let access = if matches!(role, "load" | "send") {
+                    AccessMode::ReadOnly
+                } else {
+                    AccessMode::WriteOnly
+                };
+                let file = program
+                    .open("log", OpenFlags { append: role == "append", ..flags(access) })
+                    .await
+                    .unwrap();
+                let end = host.now() + Duration::from_secs(3);
+                while host.now() < end {
+                    match role {
+                        "append" => file.write(0, vec![1; random.usize(1..9000)]).await.unwrap(),
+                        "truncate" => file.truncate(KEPT_BYTES as u64).await.unwrap(),
+                        "load" => assert_eq!(file.load(KEPT_BYTES as u64 - 1, 1).await, Ok(vec![1])),
+                        _ => {
+                            let sent = file.send(0, 1 << 20).await.unwrap();
+                            assert_eq!(
+                                (sent.len() >= KEPT_BYTES, sent.iter().position(|&it| it == 0)),
+                                (true, None)
+                            );
+                        }
+                    }
+                    host.sleep(Duration::from_micros(random.u64(200..3000))).await;
+                }
+            })
+        });
+        assert!(world.run_until(CALL_TIME_MAX, || programs.iter().all(|it| it.is_ready())));
+    });
+}

@@ -77,8 +77,13 @@ impl Vfs {
 
     /// Gets a writer's token, for a request that has the inode's lock.
     pub(super) async fn acquire(&self, pages: &FilePages, handle: Handle, mode: WriteMode) -> Result<()> {
-        while self.lapses.deadline().is_none() || !self.client.holds_write(handle, mode) {
+        while self.lapses.deadline().is_none()
+            || !self.client.holds_write(handle, mode)
+            || pages.is_kept_serving()
+        {
             let _idle = pages.writing.pauses.idle();
+            // The kernel is being given a lower size, and would clear what is written behind that.
+            pages.cut_ended().await;
             self.lapses.in_time().await;
             Box::pin(self.client.acquire_write(handle, mode)).await?;
         }
