@@ -90,7 +90,8 @@ impl Vfs {
 
     /// Records that the kernel is about to be given an inode under a name.
     pub(crate) fn give(&self, origin: Origin, place: &Place, attr: &Attr, role: Role) -> Result<Vnode> {
-        let same_double = self.last_lookups.double_of(origin.thread, attr).filter(|_| role == Role::Double);
+        let same_double =
+            self.last_lookups.double_of(origin.thread, place, attr).filter(|_| role == Role::Double);
         let vnode = same_double
             .filter(|&it| self.vnodes.count_up(it))
             .or_else(|| self.vnodes.give(attr, role))

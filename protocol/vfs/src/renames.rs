@@ -63,17 +63,19 @@ impl LastLookups {
 
     /// The double that the thread has just been given under a name that is still true. A `rename` between two true names
     /// of one inode does nothing, so it should find one vnode.
-    pub fn double_of(&self, thread: u32, attr: &Attr) -> Option<Vnode> {
+    pub fn double_of(&self, thread: u32, place: &Place, attr: &Attr) -> Option<Vnode> {
         let generations = self.generations.borrow();
         let [last, _] = generations.iter().find_map(|it| it.get(&thread))?;
-        let (vnode, _) = last.given.filter(|_| last.names_version == attr.names_version)?;
+        // The attributes may be from just after a move.
+        let may_be_true = last.place == *place || attr.kind != Kind::Directory && attr.nlink > 1;
+        let (vnode, _) = last.given.filter(|_| may_be_true && last.names_version == attr.names_version)?;
         (vnode.ino() == attr.ino && vnode.alias() > Vnode::ALIAS_MAX / 2).then_some(vnode)
     }
 
     /// Whether this lookup is to get a double if it is for a `rename`.
     pub fn may_want_double(&self, thread: u32, place: &Place, attr: &Attr) -> bool {
         attr.kind == Kind::Directory && self.sent_back.borrow().get(&thread) == Some(&place.name)
-            || self.double_of(thread, attr).is_some()
+            || self.double_of(thread, place, attr).is_some()
     }
 
     fn forget(&self, thread: u32) {
@@ -103,9 +105,10 @@ impl Vfs {
         }
         let lookups = self.last_lookups.of(origin.thread);
         let is_this = |it: &&Found| it.given.is_some_and(|(given, _)| given == vnode);
-        if lookups.as_ref().is_some_and(|all| {
-            is_this(&&all[0]) && all.iter().filter(is_this).all(|it| it.names_version == attr.names_version)
-        }) {
+        if lookups
+            .as_ref()
+            .is_some_and(|all| is_this(&&all[0]) && all.iter().filter(is_this).all(|it| it.place == *place))
+        {
             return false;
         }
         let just_found = lookups.into_iter().flatten();

@@ -82,7 +82,7 @@ impl Vfs {
         flags: OpenFlags,
     ) -> Result<()> {
         let caller = match self.kernel.caller(origin) {
-            Caller { is_hidden: true, uid, .. } => {
+            Caller { is_hidden, uid, .. } if is_hidden || origin.thread == 0 => {
                 Caller { uid, groups: vec![origin.gid], is_hidden: true, ..Caller::default() }
             }
             seen => seen,

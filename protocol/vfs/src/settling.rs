@@ -113,6 +113,8 @@ impl Vfs {
 
     async fn install(&self, errand: ErrandId, vnode: Vnode, attr: &Attr) -> bool {
         self.host.meters().add("mount_settlings", 1);
+        self.vnodes
+            .with(vnode, |it| it.newest_rights = it.newest_rights.max(Some((attr.version, rights_of(attr)))));
         self.await_taking(vnode).await;
         let mut serving = None;
         let _resizing;
@@ -165,7 +167,7 @@ impl Vfs {
         while self.host.timeout(PEEK_INTERVAL, &mut passed).await.is_err()
             && let Some(thread) = taker()
         {
-            if self.host.now() >= give_up_at {
+            if self.host.now() >= give_up_at && self.has_shrunk(vnode).await {
                 self.note_locked(vnode);
                 return self.settle_afresh_after(vnode, passed);
             } else if self.host.now() >= hurry_at {
@@ -382,7 +384,12 @@ impl Vfs {
     }
 
     /// Prepares the answer to a `SETATTR`, `LINK` or `CREATE`, which nothing can void. The vnode should be settled.
-    pub(crate) fn impose(&self, origin: Origin, vnode: Vnode, attr: Attr) -> AttrReply {
+    pub(crate) fn impose(&self, origin: Origin, vnode: Vnode, mut attr: Attr) -> AttrReply {
+        let newer = self
+            .vnodes
+            .with(vnode, |known| known.newest_rights)
+            .filter(|&(version, _)| version > attr.version);
+        (attr.mode, attr.uid, attr.gid) = newer.map_or(rights_of(&attr), |(_, rights)| rights);
         self.errands.give_up_refreshing_below(vnode, u64::MAX);
         self.note_shown(vnode, &attr);
         let is_old = self.vnodes.with(vnode, |known| {

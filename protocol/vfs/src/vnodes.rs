@@ -68,6 +68,8 @@ pub(crate) struct Known {
     /// The kernel's size is one of these.
     pub sizes: RangeInclusive<u64>,
     pub rights: Option<Rights>,
+    /// Those that are being installed, or were last, with their version.
+    pub newest_rights: Option<(u64, Rights)>,
     pub mtime: Option<Timestamp>,
     /// [`Attr::rights_version`] when a caller that cannot be seen last had this directory's lock.
     pub rights_when_locked: u64,
@@ -110,6 +112,7 @@ impl Known {
             version: 0,
             sizes: 0..=u64::MAX,
             rights: None,
+            newest_rights: None,
             mtime: None,
             rights_when_locked: 0,
             imposed_on: None,

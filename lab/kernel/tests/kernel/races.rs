@@ -350,3 +350,27 @@ fn appends_here_and_truncations_elsewhere_fail_no_reader() {
         assert!(world.run_until(CALL_TIME_MAX, || programs.iter().all(|it| it.is_ready())));
     });
 }
+
+#[test]
+fn a_name_that_all_move_back_and_forth_is_moved_by_one_at_a_time() {
+    for_each_seed(|world, stations, random| {
+        match random.bool() {
+            true => stations[0].save("0", "job"),
+            false => stations[0].run(async |it| it.mkdir("0").await.unwrap()),
+        }
+        let balance = Rc::new(Cell::new(0));
+        let movers = Vec::from_iter(stations.iter().chain(stations).map(|station| {
+            let (program, balance) = (station.linux.program(0), balance.clone());
+            station.computer.spawn(async move {
+                for (from, to, step) in [("0", "1", 1), ("1", "0", -1)].repeat(CHANGES) {
+                    match program.rename(from, to, RenameMode::Replace).await {
+                        Ok(()) => balance.update(|balance| balance + step),
+                        Err(error) => assert_eq!(error, Refusal::NotFound.into()),
+                    }
+                }
+            })
+        }));
+        assert!(world.run_until(10 * CALL_TIME_MAX, || movers.iter().all(|it| it.is_ready())));
+        assert_eq!(balance.get(), i32::from(stations[0].run(async |it| it.stat("1").await.is_ok())));
+    });
+}
