@@ -1176,3 +1176,23 @@ Verdict: sound. Each needs the option or its code. The drills and the differenti
 - Formats and B14, checked by somebody who did not write them: sound. The two tests of recorded disks in `formats.rs` became `upgrades.rs`, which opens three releases where they opened one, and refuses unreleased layouts where they refused format 3.
   `a_data_directory_of_the_former_format` likewise became `a_data_directory_of_an_unreleased_build`. `stalled_listing.py` only follows the new inode numbers, and `churn.py` has lost an excuse.
   `five_machines_are_not_ok_while_one_of_them_is_drained_but_it_can_be_retired` now expects `ok` with `failures_tolerated` at 1, and stops a node to prove it. That narrows a promise: `ok` alone no longer means that two can be spared.
+- T1, checked by somebody who did not write it: stricter. A drill that may fill its disks now fails for any `ENOSPC` while `df` showed under 90%. The rule's own test moved to `lab/check/src/fills.rs`.
+- The new client's tests ([table](write-tokens.md#the-old-clients-tests)), checked by somebody who did not write them, from that table and not from each test. Each difference follows from the contract or from deleted machinery, but for two.
+  A live writer with a sick link may now hold up another for 5 s, not 3 s, which is looser but within the promise. And a file that a dead machine had only opened `O_RDWR` is now held back, which widens B9.
+- The program's and the package's tests on the new mount, checked by somebody who did not write the changes: sound. A stopped node's mount point must give `ENOTCONN`, where it had to be unmounted, and a mapping must be right after a crash, where it had to fail.
+  The refusal of an old kernel's version number is not asked of it. Three scenarios of `keeper.py` strike other nodes than at first, so that they do not wait for a quarantine.
+- The checkers, scenarios and cases on the new mount. None of these changes what is asked of the old mount, except that `lab/check` records a failed store as `EFAULT`.
+
+  | Tests | On the new mount | Why |
+  |---|---|---|
+  | `lab/check`: ledgers, sheets and stencils. `gale`: sizes | A buffered read may be torn or cut short, only while a write to those bytes can still land. The first form had no limit in time; a second person found that, and accepted the rest. `contract.py` holds `O_DIRECT` to one version. | Change 1 |
+  | `lab/check`: copies | An absent node may no longer stop a copy short. | Stricter |
+  | `lab/check`: errors | A descriptor that outlives a crash may give `EIO` if its file had an unsaved write then. | It used to give `ENOTCONN` |
+  | `held_copies.py`, `hold_limits.py registered_file`, `written_pages.py through_a_pause`, `stores_undo_saves.py`, one scenario each of `data.py` and `many_files.py`, the differential test | A file whose unsaved stores were overtaken may fail. It still must show no old byte, and undo no save. The differential test saves such writes first. | Change 2 |
+  | `lab/check`, `lab/outside`, `holders.py`, `jobs.py`, `streams.py`, `locks.py`, `strangers_to_a_lost_lock.py`, `unseen_orphan.py`, `unlock_after_dropped_changes.py` | Holders and strangers are different users. A save, not a read, proves that a lock is held. | Change 3 |
+  | `morning_after.py`, `rename_after_a_crash.py` | A move or link to a free name must succeed, and the new name must still replace nothing. | Change 5 |
+  | Those that lose a lock by a restart | Another machine takes the lock while the node is down. | Uncontested locks are kept |
+  | `absent_guard.py`, `held_copies.py node_is_killed`, `killed_while_*.py`, `faults.py` | A call on a dead node may wait for the next node, and must then end. | It used to fail |
+  | `lapses.py`, `stress.py` | On an absent node, a load past the old end may give `SIGBUS`, and a held `copy_file_range` one `EPERM`. `stress.py` also goes on after a short copy, and reopens a file whose writes a crash has lost. | **Looser:** a wait has become an error |
+  | `appends.py` | AIO may get the `EAGAIN` that io_uring could, when another machine has just moved the end. `RWF_NOAPPEND` through io_uring must work. | **Looser**, and stricter |
+  | `a_reply_that_is_written_after_the_lease_has_ended_is_not_kept`, `many_files.py`, `fill_during_a_stop.py` | They find their moment, or the keeper, by other signs. | Same rule |
