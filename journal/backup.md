@@ -14,6 +14,7 @@ A run first prunes and then fills, with a sync in between. So all that it finds 
 Copies get their names only after a sync, in batches, so that also holds after a power cut of the backup's machine. No test cuts that power.
 
 The first version forgot that a move also makes the *old* name stale. Nothing shows that until a generation is recycled, and `--verify` found it in the fourth round of the test.
+It also stopped after finishing an interrupted run, so a nightly job would have reported success with the day before's files. An outside check found that.
 
 ## Finding a changed file's path
 A file does not know its name if it is in its directory's shard. A back record for every name would cost every create a write, and files from earlier releases would have none.

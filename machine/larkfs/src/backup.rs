@@ -41,7 +41,7 @@ pub struct Summary {
     pub mismatches: Vec<(PathBuf, &'static str)>,
 }
 
-/// `progress` is told of each file, with no bytes, and of all bytes that are read.
+/// Makes one generation, or finishes an interrupted one. `progress` is told of each file, with no bytes, and of all bytes that are read.
 pub async fn run(
     history: &History,
     dir: &Path,
@@ -75,7 +75,8 @@ pub async fn run(
         base.iter().flat_map(|(_, it)| &it.scratch).map(PathBuf::from).filter(|it| !stale.covers(it));
     let scratch = Vec::from_iter(BTreeSet::from_iter(inherited.chain(filled.scratch)));
     let generation = destination.finish(taken.taken, &plan.stale, &scratch, &filled.lost)?;
-    let mismatches = if verifies { verify::run(source, &tree).await? } else { Vec::new() };
+    let mismatches =
+        if verifies && resumed.is_none() { verify::run(source, &tree).await? } else { Vec::new() };
     destination.note_flaws(mismatches.iter().map(|(path, _)| path))?;
     destination.drop_all_but(keep)?;
     if mismatches.is_empty() && filled.lost.is_empty() {

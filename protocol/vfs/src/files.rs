@@ -21,7 +21,7 @@ impl Vfs {
             return Ok(OpenReply { fh: Fh::OF_ERRANDS, direct_io: false, keep_cache: true, no_flush: true });
         }
         if flags.access != AccessMode::ReadOnly {
-            self.check_quota(vnode, Duration::ZERO).await?;
+            self.check_quota_above(vnode, Duration::ZERO).await?;
         }
         let handle = self.client.as_user(origin.uid).open(vnode.ino(), flags.access.into()).await?;
         let fh = scopeguard::guard(self.add_handle(origin, vnode, flags, handle), |fh| self.release(fh));

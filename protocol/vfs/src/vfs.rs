@@ -6,7 +6,7 @@ use std::rc::{Rc, Weak};
 use futures::channel::oneshot;
 use larkfs_fs::Client;
 use larkfs_host::Host;
-use larkfs_map::View;
+use larkfs_map::{Quotas, View};
 
 use crate::errands::Errands;
 use crate::executables::Executables;
@@ -18,7 +18,6 @@ use crate::lapses::Lapses;
 use crate::loans::Loans;
 use crate::moves::Moves;
 use crate::pages::Pages;
-use crate::quotas::Quotas;
 use crate::recalls::Recalls;
 use crate::recovery::Recovery;
 use crate::renames::LastLookups;

@@ -28,6 +28,7 @@ use larkfs_fs::{
     Allocate, Attr, Capability, Handle, LockFamily, LockOwner, Place, Revocation, Saving, SetAttr, WriteMode,
 };
 use larkfs_host::{Budget, Permit};
+use larkfs_map::Quotas;
 use scopeguard::ScopeGuard;
 
 use self::appends::FormerEnds;
@@ -38,7 +39,6 @@ use crate::error::{Error, Result};
 use crate::ids::{Fh, Vnode};
 use crate::kernel::SystemCall;
 use crate::pages::{FilePages, PAGE_BYTES, STUCK_AFTER, WHOLE_FILE};
-use crate::quotas::OPEN_FILE_GRACE;
 use crate::settling::PATIENCE;
 use crate::types::Origin;
 use crate::vfs::Vfs;
@@ -138,7 +138,7 @@ impl Vfs {
         let mut _growing = None;
         let written = async {
             let _counted = self.waiting_writes.count(self.kernel.account(origin.uid), len)?;
-            self.check_quota(vnode, OPEN_FILE_GRACE).await?;
+            self.check_quota_above(vnode, Quotas::OPEN_FILE_GRACE).await?;
             let handle = self.handle_for_change(&pages, fh).await?;
             if is_cached {
                 self.allow_for_sweep(vnode, len.next_multiple_of(PAGE_BYTES)).await?;

@@ -25,6 +25,7 @@ impl Server {
     pub(super) async fn create(&self, mut request: Request) -> Result<Reply> {
         let CreateIn { flags, mode, umask, .. } = request.record()?;
         let (dir, name) = (request.ino(), request.name()?);
+        self.quotas.check_directory(dir).await?;
         let (mut reply, thread, began) = (Reply::default(), request.header.pid, self.host.now());
         let client = self.client_for(request.header, &[dir], None).await?;
         let (mut attr, handle, is_new) = loop {

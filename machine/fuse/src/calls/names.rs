@@ -147,6 +147,7 @@ impl Server {
     }
 
     pub(super) async fn make(&self, mut request: Request) -> Result<Reply> {
+        self.quotas.check_directory(request.ino()).await?;
         let (name, inode) = match request.header.opcode {
             op::MKNOD => {
                 let MknodIn { mode, rdev, umask, .. } = request.record()?;

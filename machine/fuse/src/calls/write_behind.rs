@@ -98,6 +98,7 @@ impl Server {
         !self.guard.is_watching(ino)
             && self.pages.unanswered_fills(ino) == 0
             && !self.pages.is_being_trimmed(ino, u64::MAX)
+            && self.quotas.is_cleared(ino)
             && !self.copies.is_being_renewed(ino)
             && !self.guard.must_lock_out_appenders(ino)
             && !self.has_set_ids_to_clear(ino, revoke)

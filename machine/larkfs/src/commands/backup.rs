@@ -7,6 +7,7 @@ use anyhow::{Result, ensure};
 use serde_json::json;
 
 use super::{Exit, Via, printable, spinner};
+use crate::backup::Summary;
 use crate::units::{counted, size};
 use crate::{backup, control};
 
@@ -22,7 +23,15 @@ pub async fn run(via: &Via, dest: &Path, keep: usize, verifies: bool) -> Result<
             bytes_read.update(|sum: u64| sum + bytes);
             spinner(bytes)
         };
-        backup::run(&history, dest, keep, verifies, &progress).await?
+        let run = || backup::run(&history, dest, keep, verifies, &progress);
+        match run().await? {
+            // That has finished an old snapshot.
+            first if first.is_resumed => {
+                let second = run().await?;
+                Summary { is_resumed: true, files_copied: first.files_copied + second.files_copied, ..second }
+            }
+            only => only,
+        }
     };
     let texts = |paths: &[PathBuf]| Vec::from_iter(paths.iter().map(|it| it.to_string_lossy().into_owned()));
     let mismatches =
@@ -43,10 +52,7 @@ pub async fn run(via: &Via, dest: &Path, keep: usize, verifies: bool) -> Result<
     via.print(&report, |_| {
         let (files, bytes) = (counted(done.files_copied, "file"), size(bytes_read.get()));
         let mut lines = vec![format!("{}: copied {files}, and read {bytes}", printable(&done.generation))];
-        lines.extend(
-            done.is_resumed
-                .then(|| "this finishes a backup that was interrupted, and is as old as that".into()),
-        );
+        lines.extend(done.is_resumed.then(|| "an interrupted backup was finished first".into()));
         lines.extend(done.scratch.iter().map(|it| format!("left out as scratch: {}/", printable(it))));
         lines.extend(
             done.lost.iter().map(|it| format!("left out because it has lost data: {}", printable(it))),

@@ -60,6 +60,7 @@ fn an_interrupted_backup_resumes_and_damage_is_found_and_mended() {
         shell(here, SHOW);
         shell(here, &format!("ulimit -c 0 -f 1000; ! larkfs backup {} .", dest.path().display()));
         assert_eq!(listing(&latest), good);
+        shell(here, "echo saved since > show/later");
         let done = back_up(dest.path(), here);
         assert!(
             done["resumed"] == true && done["verified"] == true && done["scratch"][0] == "frames",
