@@ -68,7 +68,11 @@ impl Catalog {
     pub const PINNED_MAX: usize = 500;
     pub const SCHEDULED_MAX: usize = 500;
     pub const UNDO_MAX: usize = 24;
-    pub const DEFAULT_SCHEDULE: &[Tier] = &[];
+    pub const DEFAULT_SCHEDULE: &[Tier] = &[
+        Tier { interval_seconds: 60, keep: 60 },
+        Tier { interval_seconds: 3600, keep: 48 },
+        Tier { interval_seconds: 86_400, keep: 14 },
+    ];
 
     /// The shortest interval comes first.
     pub fn schedule(&self) -> &[Tier] {
