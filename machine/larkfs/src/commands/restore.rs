@@ -1,13 +1,15 @@
 //! `larkfs versions`, `restore` and `scratch`: the commands that take a path, which need not exist any more.
 
 use std::cell::RefCell;
+use std::collections::BTreeMap;
 use std::fs;
 use std::os::unix::ffi::OsStrExt;
 use std::os::unix::fs::MetadataExt;
 use std::path::{Path, PathBuf};
 
 use anyhow::{Context, Result, bail, ensure};
-use larkfs_base::Epoch;
+use futures::lock::Mutex;
+use larkfs_base::{Epoch, Ino};
 use larkfs_history::{Error, History, Mount, Outcome, Restore, Trail, Version};
 use larkfs_host::Class;
 use larkfs_map::time_as_text;
@@ -150,6 +152,7 @@ pub async fn restore(path: &Path, from: Option<String>, json: bool) -> Result<Ex
         mount,
         progress: &progress,
         restored: RefCell::default(),
+        copies: Mutex::default(),
     };
     let restore = Restore { history: &history, snapshot, mount: &mount };
     restore.run(trail).await.with_context(|| format!("cannot restore {shown}"))?;
@@ -179,12 +182,28 @@ struct Mounted<'a> {
     tree: Tree,
     progress: &'a dyn Fn(u64),
     restored: RefCell<Restored>,
+    /// For each file with several names, the first of those that has been copied.
+    copies: Mutex<BTreeMap<Ino, PathBuf>>,
 }
 
 impl Mounted<'_> {
     /// A bind mount may show only a part of the file system.
     fn within_mount(&self, path: &Path) -> PathBuf {
         path.iter().skip(self.mount.root.iter().count() - 1).collect()
+    }
+
+    async fn copy_or_link(&self, source: Source<'_>, old: &Version, path: &Path, exists: bool) -> Result<()> {
+        if old.attr.nlink == 1 {
+            return self.try_copy(source, old, path, exists).await;
+        }
+        let mut copies = self.copies.lock().await;
+        if let Some(first) = copies.get(&old.attr.ino) {
+            let link = async |new: &Path| Ok(fs::hard_link(&*self.tree.place(first)?, new)?);
+            return replace(&self.tree.place(&self.within_mount(path))?, link).await;
+        }
+        self.try_copy(source, old, path, exists).await?;
+        copies.insert(old.attr.ino, self.within_mount(path));
+        Ok(())
     }
 
     async fn try_copy(&self, source: Source<'_>, old: &Version, path: &Path, exists: bool) -> Result<()> {
@@ -195,14 +214,21 @@ impl Mounted<'_> {
             source.overwrite(&place, &old.attr).await?.sync_all()?;
             return set_permitted_attributes(&place, old);
         }
-        let copy = place.with_file_name(format!(".larkfs-restore-{:x}", fastrand::u64(..)));
-        let copied = async {
-            source.create(&copy, &old.attr).await?.map_or(Ok(()), |file| file.sync_all())?;
-            set_permitted_attributes(&copy, old)?;
-            Ok(fs::rename(&copy, &*place)?)
+        let copy = async |new: &Path| {
+            source.create(new, &old.attr).await?.map_or(Ok(()), |file| file.sync_all())?;
+            set_permitted_attributes(new, old)
         };
-        copied.await.inspect_err(|_| drop(fs::remove_file(&copy)))
+        replace(&place, copy).await
     }
+}
+
+/// Gives the name to what `make` has made under another.
+async fn replace(path: &Path, make: impl AsyncFnOnce(&Path) -> Result<()>) -> Result<()> {
+    let new = path.with_file_name(format!(".larkfs-restore-{:x}", fastrand::u64(..)));
+    let replaced = make(&new).await.and_then(|()| Ok(fs::rename(&new, path)?));
+    // A rename between two names of one file leaves both.
+    let _usually_gone = fs::remove_file(&new);
+    replaced
 }
 
 /// As with `cp -p`, a user who is not root gives no file away, and changes nothing but the contents of another's.
@@ -217,7 +243,7 @@ fn set_permitted_attributes(path: &Path, old: &Version) -> Result<()> {
 impl Mount for Mounted<'_> {
     async fn copy(&self, snapshot: Epoch, old: &Version, path: &Path, exists: bool) -> Result<(), String> {
         let source = Source { history: self.history, snapshot, class: Class::Read, progress: self.progress };
-        self.try_copy(source, old, path, exists).await.map_err(|error| format!("{error:#}"))
+        self.copy_or_link(source, old, path, exists).await.map_err(|error| format!("{error:#}"))
     }
 
     async fn set_attributes(&self, old: &Version, path: &Path) -> Result<(), String> {

@@ -81,6 +81,15 @@ fn a_deleted_tree_comes_back_whole_and_without_copying() {
         }
         shell(there, "rm -r show; larkfs restore --from monday show/shot1/cache/7");
         assert_eq!(shell(here, "find show -type f | xargs cat"), "7\n");
+
+        // A file that lives on elsewhere is copied, once for all its names.
+        shell(
+            here,
+            "larkfs restore --from monday show; mv show/shot1/scene .; echo more >> scene; rm -r show",
+        );
+        assert_eq!(report(&["restore", "--from", "monday"], here.join("show"))["copied"], 2);
+        assert_eq!(listing(&there.join("show")), before);
+        assert_eq!(there.join("show/shot2/published").metadata().unwrap().nlink(), 2);
     });
 }
 
