@@ -11,7 +11,7 @@ so history should cost only the keeping of pointers. The hard parts are one cut 
 | Wall-clock times on every change. | Not built. No promise here rests on clocks that agree. |
 | **An epoch in every message.** | Chosen. A snapshot is one commit of the council. Each draft takes the highest epoch that its node has heard of, so no effect gets ahead of its cause. |
 
-The design had the command wait one lease term, so that every node has heard. That is now only the fallback: the chair hails each holder of a lease, and returns when all have answered.
+The design had the command wait one lease term, so that every node has heard. That is now only the fallback: the chair hails each holder of a lease, and returns when all have answered. On 1,000 simulated nodes that takes 4.5 ms.
 Scheduled snapshots wait for nobody, since nobody waits for them. An epoch is the version of the map that began it, so epochs leap with versions when a council is founded anew.
 
 A transaction commits only in the epoch of its intents, and otherwise starts again. Changes of different names share their directory's inode, so one from a later epoch waits for an earlier intent on that directory.
@@ -43,6 +43,7 @@ So a shard stores the list of snapshots that it still has everything for, with i
 ## Room
 A rule such as "history may take half of the free space" drops the history just when it is wanted: deleting a show of 50% from disks that are 80% full breaks it at once. So only the disks' fill counts.
 From 90% the chair drops 1, 2, 4 and more snapshots, two seconds apart, and from 95% all. The cleaner is pressed only from 97%. Saves count scheduled history as garbage, and so wait for it rather than fail.
+At first any shard without room for metadata dropped all history too. One artist's full disk can cause that, so it now counts only from 75%.
 
 ## `.snapshot`
 It shares nothing with the rest of the mount, since nothing in it changes. A snapshot and an inode number do not fit in one node id of 64 bits, so the node keeps a table, and files that are open there go stale at a restart.
@@ -50,3 +51,6 @@ It shares nothing with the rest of the mount, since nothing in it changes. A sna
 ## How it is checked
 The checker's other workloads race on shared files, so what a snapshot should hold of them is a search. Each writer of `check/snapshots` instead changes a tree of its own by atomic steps, so the tree in a snapshot names the step at which it was cut.
 A shard's own test compares snapshots with copies through 12,000 random steps, and requires the bytes held to be exactly those that some snapshot sees.
+
+Each of ten planted bugs is caught. Six fall to the simulator's first ten seeds. `snapshots-ignore-intents` took 59 seeds with chosen faults, since a reader must come while an intent stands.
+Twelve cramped seeds missed `history-keeps-its-room`, so a test that writes twice what the disks hold shows it. The bugs in backups and quotas are shown on real mounts.
