@@ -72,6 +72,17 @@ def a_copy_does_not_stop_at_the_old_end_of_a_file(*dirs):
 
 
 @scenario
+def nor_does_one_through_a_handle_whose_stores_were_overtaken(a, b, *_):
+    (a / "f").write_text("old")
+    with Actor(b, "m = Mapping(f := os.open('f', O_RDWR), 3, True)", "m.store(0, b'own')") as job:
+        with down(1, by="pause"):
+            save(a / "f", b"new")
+        job.gets("EIO", "os.fsync(f)")
+        time.sleep(1), save(a / "f", b"more", 3)
+        job.gets("EIO", "os.sendfile(os.memfd_create('copy'), f, 3, 99)")
+
+
+@scenario
 def a_running_program_cannot_be_overwritten_nor_a_half_written_one_run(a, b, *_):
     sh("cp /bin/sleep running; cp /bin/sleep written", a)
     with Actor(b, "from subprocess import Popen", "job = Popen(['./running', '60'])") as user:
