@@ -62,6 +62,7 @@ fn a_protected_mount_point_does_not_pass_for_an_empty_directory() {
     }
     let dir = TempDir::new().unwrap();
     let protected = Protected::new(dir.path());
+    assert_eq!(larkfs(&["protect-mount-point", "--new-mount", "--mount"], dir.path()).0, 0);
     assert_eq!(fs::read_dir(dir.path()).unwrap_err().kind(), ErrorKind::NotConnected);
     drop(protected);
     assert_eq!(fs::read_dir(dir.path()).unwrap().count(), 0);
