@@ -61,6 +61,16 @@ Milliseconds from the deadline to the end, on four cores of a busy host, Linux 7
 
 That is 170 ms for each GiB and 12 µs for each file. So three of the studio's packs would not fit the margin.
 
+Dirty pages overran it by seconds, which no test had shown. A drop writes them back one at a time, and the keeper looked through every slot for each. It now calls `syncfs` at the first
+write-back of a lapse, which sends them in requests of 1 MiB, and skips the slots that it has answered. The two were not timed apart.
+
+| After stores to 128 MiB | Milliseconds | MiB in the spool |
+|---|---|---|
+| Before | 3,013, 3,249, 1,619 | 159, 167, 103, at 8 KiB for each page |
+| After | 42, 100, 85 | 16, 79, 56 |
+
+The ranks below do not count dirty pages as slower.
+
 ## Slow files
 The design marks a file as slow with the node's *whole* sweep time. But that time grows with every later fill, and each earlier file would have to be marked again.
 Ranks avoid that: rank 0 holds 250 ms of work, each later rank as much as all before it, and the keeper sweeps them in turn. A file's time then never depends on what is opened after it.

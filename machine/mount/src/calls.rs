@@ -74,6 +74,7 @@ impl Calls {
             op::UNLINK | op::RMDIR => self.remove(origin, request).boxed_local(),
             op::RENAME | op::RENAME2 => self.rename(origin, request).boxed_local(),
             op::READLINK => self.readlink(origin, request).boxed_local(),
+            op::OPENDIR if errand.is_some() => self.open(origin, request).boxed_local(),
             op::OPENDIR => self.opendir(origin, request).boxed_local(),
             op::READDIR => self.readdir(origin, request).boxed_local(),
 

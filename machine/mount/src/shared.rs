@@ -52,7 +52,7 @@ pub(crate) struct Shared {
     pub recovered: AtomicU64,
     pub is_barred: AtomicU32,
     /// The threads whose calls on the mount must not wait for the cluster.
-    pub keepers_threads: [AtomicU32; 2],
+    pub keepers_threads: [AtomicU32; 3],
     pub slots: Slots,
     pub notes: NoteTable,
 }

@@ -6,7 +6,6 @@
 use std::ffi::CStr;
 use std::io;
 use std::os::fd::{AsRawFd, FromRawFd, OwnedFd};
-use std::path::PathBuf;
 use std::sync::Arc;
 use std::sync::atomic::AtomicU64;
 use std::sync::atomic::Ordering::SeqCst;
@@ -15,14 +14,13 @@ use std::time::Duration;
 
 use larkfs_vfs::Note;
 use rustix::event::{PollFd, PollFlags, poll};
-use rustix::fs::{AtFlags, Mode, OFlags, StatxFlags, makedev, open, statx};
+use rustix::fs::{AtFlags, StatxFlags, statx};
 use rustix::path::Arg;
 use zerocopy::{FromBytes, IntoBytes};
 
+use super::root::{OwnThread, find_root};
 use crate::connection::Connection;
 use crate::linux::callers;
-use crate::shared::Shared;
-use crate::table;
 
 const RETRY_PAUSE: Duration = Duration::from_micros(200);
 /// These ask for the file's attributes by themselves.
@@ -91,9 +89,10 @@ impl Bar {
             // Nothing says which calls an earlier keeper was holding, or in which files.
             (0..DESCRIPTORS_MAX).for_each(|descriptor| answer(group, descriptor, false));
             let set_for = bar.set_for.clone();
-            bar.mover =
-                Some(bar.spawn(0, move |connection, group| keep_moving(connection, group, &set_for))?);
-            bar.spawn(1, admit_calls)?;
+            bar.mover = Some(bar.spawn(OwnThread::MovingBar, move |connection, group| {
+                keep_moving(connection, group, &set_for)
+            })?);
+            bar.spawn(OwnThread::AdmittingCalls, admit_calls)?;
         }
         Ok(bar)
     }
@@ -108,15 +107,13 @@ impl Bar {
 
     fn spawn(
         &self,
-        index: usize,
+        role: OwnThread,
         job: impl FnOnce(&Connection, &Group) + Send + 'static,
     ) -> io::Result<Thread> {
         let connection = self.connection.clone();
-        let run = move || {
-            connection.shared.keepers_threads[index].store(callers::this_thread(), SeqCst);
-            connection.group.as_ref().map(|group| job(&connection, group))
-        };
-        Ok(thread::Builder::new().name("bar".into()).spawn(run)?.thread().clone())
+        role.spawn(connection.shared, move || {
+            _ = connection.group.as_ref().map(|group| job(&connection, group))
+        })
     }
 }
 
@@ -132,20 +129,6 @@ fn keep_moving(connection: &Connection, group: &Group, set_for: &AtomicU64) {
         set_for.store(lapse, SeqCst);
         thread::park();
     }
-}
-
-/// Open files outlive `umount -l`, and the mount can be covered by another.
-fn find_root(shared: &Shared) -> Option<OwnedFd> {
-    let number = shared.device_number.load(SeqCst);
-    let root_at = |dir: PathBuf| {
-        let root = open(dir, OFlags::PATH | OFlags::CLOEXEC, Mode::empty()).ok()?;
-        let found =
-            statx(&root, "", AtFlags::EMPTY_PATH | AtFlags::STATX_DONT_SYNC, StatxFlags::empty()).ok()?;
-        (makedev(found.stx_dev_major, found.stx_dev_minor) == number).then_some(root)
-    };
-    root_at(format!("/proc/{}/cwd", shared.errands.load(SeqCst)).into()).or_else(|| {
-        table::read().ok()?.into_iter().rev().filter(|it| it.device == number).find_map(|it| root_at(it.dir))
-    })
 }
 
 fn move_bar(group: &Group, root: OwnedFd, sets: bool) -> io::Result<()> {

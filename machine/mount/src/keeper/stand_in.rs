@@ -15,6 +15,7 @@ use larkfs_vfs::{Fh, OpenReply, Vnode};
 use rustix::io::Errno;
 
 use super::LOOK_INTERVAL;
+use super::root::write_pages;
 use super::sweep::Sweep;
 use crate::connection::Connection;
 use crate::linux::caches;
@@ -34,11 +35,19 @@ pub(super) struct StandIn<'a> {
     me: Holder,
     buffer: Vec<u8>,
     next_look: Instant,
+    /// The last lapse that has met a dirty page.
+    dirty_lapse: u64,
 }
 
 impl StandIn<'_> {
     pub fn new(connection: &Connection) -> StandIn<'_> {
-        StandIn { connection, me: Holder::Keeper(process::id()), buffer: Vec::new(), next_look: now() }
+        StandIn {
+            connection,
+            me: Holder::Keeper(process::id()),
+            buffer: Vec::new(),
+            next_look: now(),
+            dirty_lapse: 0,
+        }
     }
 
     /// Returns whether it could take further requests.
@@ -61,6 +70,9 @@ impl StandIn<'_> {
             let Some(request) = slot.request() else { continue };
             if request.is_write_back() {
                 self.answer_write_back(slot, &request);
+                if std::mem::replace(&mut self.dirty_lapse, shared.lapses.load(SeqCst)) != self.dirty_lapse {
+                    write_pages(shared);
+                }
             } else if shared.is_keepers(request.header.pid) {
                 self.answer_own(slot, &request);
             } else if slot.holder() != Holder::Spool {
@@ -114,7 +126,7 @@ impl StandIn<'_> {
             op::GETATTR if request.vnode() == Vnode::ROOT => {
                 Ok(Reply::of(&AttrOut { attr, ..AttrOut::default() }))
             }
-            op::OPEN => Ok(Reply::of(&OpenOut::from(opened))),
+            op::OPEN | op::OPENDIR => Ok(Reply::of(&OpenOut::from(opened))),
             _ => Err(Errno::NODATA),
         };
         if device.is_pending(request.header.unique) {
@@ -164,7 +176,7 @@ impl StandIn<'_> {
 }
 
 fn closes_own_file(request: &Request) -> bool {
-    matches!(request.header.opcode, op::FLUSH | op::RELEASE)
+    matches!(request.header.opcode, op::FLUSH | op::RELEASE | op::RELEASEDIR)
         && request.peek().is_some_and(|HandleIn { fh }| Fh(fh) == Fh::OF_ERRANDS)
 }
 

@@ -81,7 +81,7 @@ impl Sweep {
         if lock(&self.work).is_done() {
             return true;
         }
-        slots.in_use().for_each(|slot| self.go_round(slot));
+        slots.in_use().filter(|slot| !slot.is_answered()).for_each(|slot| self.go_round(slot));
         let (mut work, now) = (lock(&self.work), Instant::now());
         let stuck = work.running.values().filter(|it| now - it.began >= STUCK_AFTER).count();
         if stuck < STUCK_THREADS_MAX {
