@@ -77,8 +77,12 @@ impl File {
     }
 
     fn begin(&self) -> (Thread, &Rc<Inode>, Fh) {
+        self.begin_call(SystemCall::Other)
+    }
+
+    fn begin_call(&self, call: SystemCall) -> (Thread, &Rc<Inode>, Fh) {
         let Opened { linux, uid, inode, reply, .. } = &*self.opened;
-        (linux.thread(*uid, SystemCall::Other, None), inode, reply.fh)
+        (linux.thread(*uid, call, None), inode, reply.fh)
     }
 
     /// A call that is one request.
@@ -102,7 +106,8 @@ impl File {
     }
 
     pub async fn truncate(&self, size: u64) -> Result<()> {
-        self.set_attr(truncation(size, self.opened.reply.fh)).await
+        let (thread, inode, fh) = self.begin_call(SystemCall::Truncate);
+        thread.set_attr(inode, truncation(size, fh)).await
     }
 
     pub async fn xattr(&self, name: &[u8]) -> Result<Bytes> {
@@ -222,7 +227,8 @@ impl File {
 
     /// `offset` is ignored if the file was opened to append.
     pub async fn write(&self, offset: u64, data: impl Into<Bytes>) -> Result<()> {
-        let ((thread, inode, fh), OpenFlags { append, sync, .. }) = (self.begin(), self.opened.flags);
+        let ((thread, inode, fh), OpenFlags { append, sync, .. }) =
+            (self.begin_call(SystemCall::PLAIN_WRITE), self.opened.flags);
         let flags = WriteFlags { direct: self.has_direct_io(), append, sync, clears_set_ids: false };
         let locked = inode.lock.exclusive().await;
         let (mut at, mut data) = (if append { inode.size() } else { offset }, data.into());

@@ -31,7 +31,9 @@ pub enum SystemCall {
     Rename,
     Chown,
     Stat,
-    /// `writev` and its kin. `appends` is for `RWF_APPEND` and `RWF_NOAPPEND`.
+    /// `ftruncate`.
+    Truncate,
+    /// `write` and its kin. `appends` is for `RWF_APPEND` and `RWF_NOAPPEND`.
     Write {
         parts: u32,
         appends: Option<bool>,
@@ -39,6 +41,10 @@ pub enum SystemCall {
     Other,
     /// The thread cannot be seen, or its call's arguments are in memory, as for io_uring and AIO.
     Unknown,
+}
+
+impl SystemCall {
+    pub const PLAIN_WRITE: SystemCall = SystemCall::Write { parts: 1, appends: None };
 }
 
 /// The machine's `fs.protected_*` settings.

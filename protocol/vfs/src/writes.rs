@@ -307,8 +307,7 @@ impl Vfs {
                 SystemCall::Write { parts, .. } => {
                     len / PAGE_BYTES + 2 * u64::from(parts) >= REQUEST_PAGES_MIN
                 }
-                SystemCall::Unknown => true,
-                _ => len / PAGE_BYTES + 2 >= REQUEST_PAGES_MIN,
+                _ => true,
             }
     }
 

@@ -35,6 +35,8 @@ const STATS: &[libc::c_long] =
 #[cfg(not(target_arch = "x86_64"))]
 const STATS: &[libc::c_long] = &[libc::SYS_fstat, libc::SYS_newfstatat, libc::SYS_statx];
 
+const SENDFILE: libc::c_long = if cfg!(target_arch = "x86_64") { 40 } else { 71 };
+
 /// What a thread's `status` shows of its identity.
 struct Credentials {
     groups: Vec<u32>,
@@ -119,7 +121,15 @@ pub async fn system_call(host: Host, thread: u32) -> SystemCall {
             {
                 return SystemCall::Unknown;
             }
-            Ok(libc::SYS_io_submit) => return SystemCall::Unknown,
+            Ok(libc::SYS_io_submit | libc::SYS_io_uring_enter) => return SystemCall::Unknown,
+            Ok(libc::SYS_ftruncate) => return SystemCall::Truncate,
+            Ok(
+                libc::SYS_write
+                | libc::SYS_pwrite64
+                | libc::SYS_splice
+                | libc::SYS_copy_file_range
+                | SENDFILE,
+            ) => return SystemCall::PLAIN_WRITE,
             Ok(number @ (libc::SYS_writev | libc::SYS_pwritev | libc::SYS_pwritev2)) => {
                 let argument =
                     |index| u64::from_str_radix(call.split_whitespace().nth(index)?.get(2..)?, 16).ok();

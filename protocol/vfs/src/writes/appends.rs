@@ -72,14 +72,15 @@ impl Vfs {
             true => self.kernel_sizes(pages.vnode()) == (offset..=offset),
             false => !may_append || self.is_end(pages, handle, offset).await?,
         };
-        let call = if is_clear { SystemCall::Other } else { self.kernel.system_call(origin).await };
+        let call = if is_clear { SystemCall::PLAIN_WRITE } else { self.kernel.system_call(origin).await };
         let appends = match call {
-            SystemCall::Write { appends: Some(appends), .. } => appends,
-            SystemCall::Unknown if has_o_append => may_append,
-            SystemCall::Unknown if !Box::pin(self.could_have_come_first(pages, handle, aim)).await => {
+            SystemCall::Write { appends, .. } => appends.unwrap_or(has_o_append),
+            // io_uring may write on a thread's way out of any call.
+            _ if has_o_append => may_append,
+            _ if !Box::pin(self.could_have_come_first(pages, handle, aim)).await => {
                 return Err(Box::pin(self.refuse_in_doubt(pages)).await);
             }
-            _ => has_o_append,
+            _ => false,
         };
         former.next_piece.set(appends.then_some((aim.end, origin.thread)));
         Ok(if appends { Place::End } else { Place::At(offset) })
@@ -93,7 +94,7 @@ impl Vfs {
         pages: &FilePages,
         size: u64,
     ) -> Result<Option<Attr>> {
-        if !self.was_end(pages, size).await || self.kernel.system_call(origin).await != SystemCall::Unknown {
+        if !self.was_end(pages, size).await || self.kernel.system_call(origin).await == SystemCall::Truncate {
             return Ok(None);
         }
         let attr = self.client.peek(pages.vnode().ino()).await?;
