@@ -61,6 +61,7 @@ impl Vfs {
             && (attr.nlink > 0 || attr.kind != Kind::Directory)
             && self.is_ready(vnode, &attr)
             && self.client.is_exact(&attr);
+        let attr = self.with_room_for_stores(vnode, attr);
         Ok(AttrReply { attr, timeout: if may_keep { self.gates.open(vnode) } else { Duration::ZERO } })
     }
 

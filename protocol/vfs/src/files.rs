@@ -240,6 +240,7 @@ impl Vfs {
             });
         }
         self.remove_mapper(&pages, fh);
+        pages.writing.closed.borrow_mut().remove(&fh);
         self.handles.remove(fh);
         self.pages.remove_handle(pages.vnode(), fh);
         if self.pages.of(pages.vnode()).is_none() {

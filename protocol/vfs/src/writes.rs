@@ -16,7 +16,7 @@ mod pauses;
 mod stores;
 
 use std::cell::RefCell;
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::ops::Range;
 use std::pin::pin;
 use std::rc::Rc;
@@ -71,6 +71,8 @@ pub struct AllocateMode {
 /// What these mechanisms know of one open vnode.
 #[derive(Default)]
 pub(crate) struct Writing {
+    /// The handles that have had a `close`, and no call since that needs a descriptor.
+    pub closed: RefCell<BTreeSet<Fh>>,
     pub former_ends: FormerEnds,
     pub originals: Originals,
     pauses: Pauses,
@@ -143,6 +145,10 @@ impl Vfs {
             if is_cached {
                 self.allow_for_sweep(vnode, len.next_multiple_of(PAGE_BYTES)).await?;
             }
+            let flags = WriteFlags {
+                sync: flags.sync || self.may_lack_descriptor(origin, &pages, fh).await,
+                ..flags
+            };
             self.client.wait_for_room(handle, data.len()).await?;
             let place = self.place(origin, &pages, handle, &aim, flags.append).await?;
             let may_go_on = self.may_go_on(origin, &aim, place, flags).await;
@@ -278,6 +284,7 @@ impl Vfs {
     pub async fn flush(&self, _: Origin, vnode: Vnode, fh: Fh, lock_owner: u64) -> Result<()> {
         let Some(pages) = self.pages.of(vnode).filter(|_| fh != Fh::OF_ERRANDS) else { return Ok(()) };
         pages.writing.stores.note_close(fh);
+        pages.writing.closed.borrow_mut().insert(fh);
         let owner = LockOwner { family: LockFamily::Fcntl, id: lock_owner };
         let flushed = self.client.flush(self.handle_after_stores(vnode, fh).await, Some(owner));
         futures::join!(self.announce_lingering(&pages), flushed).1?;
@@ -292,6 +299,16 @@ impl Vfs {
     /// Saves all that has been written on this machine.
     pub async fn syncfs(&self) -> Result<()> {
         Ok(self.client.sync().await?)
+    }
+
+    /// io_uring can write to a file whose descriptors have all been closed. No `FLUSH` would then save that.
+    async fn may_lack_descriptor(&self, origin: Origin, pages: &FilePages, fh: Fh) -> bool {
+        let is_closed = pages.writing.closed.borrow().contains(&fh);
+        if is_closed && matches!(self.kernel.system_call(origin).await, SystemCall::Write { .. }) {
+            pages.writing.closed.borrow_mut().remove(&fh);
+            return false;
+        }
+        is_closed
     }
 
     /// Whether the kernel may have split a write, and this is not its last piece.

@@ -97,6 +97,7 @@ impl Vfs {
         if !self.was_end(pages, size).await || self.kernel.system_call(origin).await == SystemCall::Truncate {
             return Ok(None);
         }
+        self.client.save(pages.vnode().ino()).await?;
         let attr = self.client.peek(pages.vnode().ino()).await?;
         if attr.size != size {
             self.settle_after_lock(pages.vnode());

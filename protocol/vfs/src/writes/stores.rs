@@ -15,7 +15,7 @@ use std::time::Duration;
 
 use futures::future::select;
 use larkfs_base::{Bytes, Ino};
-use larkfs_fs::{Handle, WriteMode};
+use larkfs_fs::{Attr, Handle, WriteMode};
 use larkfs_host::Signal;
 
 use super::Turns;
@@ -232,6 +232,13 @@ impl Vfs {
             Err(lost @ larkfs_fs::Error::WritesLost) => Err(lost.into()),
             _ => Ok(()),
         }
+    }
+
+    /// `tar --sparse` does not read a file that has no blocks, and would miss the stores that the kernel still has.
+    pub(crate) fn with_room_for_stores(&self, vnode: Vnode, attr: Attr) -> Attr {
+        let may_be_mapped =
+            self.pages.of(vnode).is_some_and(|it| !it.writing.stores.mappers.borrow().is_empty());
+        Attr { stored_bytes: attr.stored_bytes.max(u64::from(may_be_mapped && attr.size > 0)), ..attr }
     }
 
     /// If so, each `read` must be made to ask.
