@@ -8,7 +8,7 @@ from pathlib import Path
 
 from programs import LARKFS, ask
 
-INODE_COUNT_BITS, LOOK_UPS_AT_ONCE = 48, 8
+INODE_COUNT_BITS, LOOK_UPS_AT_ONCE = 38, 8
 OTHER_SHARDS_PROBED, PROBE_GAP_S, PROBE_S = 8, 0.1, 5
 
 
