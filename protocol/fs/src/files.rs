@@ -144,6 +144,14 @@ impl File {
         }
     }
 
+    /// The last append has no further piece, as is certain whenever somebody else has the inode's lock.
+    pub fn end_append(&self) {
+        if let Some(batch) = self.buffer.borrow_mut().open_batch() {
+            batch.awaits_piece_until = None;
+        }
+        self.changed.notify();
+    }
+
     /// Batches have left the buffer, or an activity has ended.
     pub fn note_change(&self) {
         if !self.tenure.is(Activity::DroppingPages) && !self.buffer.borrow().has_accepted() {

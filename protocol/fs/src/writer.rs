@@ -219,6 +219,7 @@ impl Writer {
 
     pub async fn fsync(&self, handle: Handle) -> Result<()> {
         let opened = self.files.opened(handle)?;
+        opened.file().end_append();
         // A file that has only been created is saved already, and is probably about to be written.
         let is_unwritten = opened.file().commits.get() == 0 && !self.files.has_writes(opened.file().ino);
         let saved = if is_unwritten { Ok(()) } else { self.flush(handle).await };
@@ -249,6 +250,11 @@ impl Writer {
     /// the descriptor is closed by `exit` or `exec`.
     pub async fn flush(&self, handle: Handle) -> Result<()> {
         let opened = self.files.opened(handle)?;
+        let is_last_writer =
+            opened.file().buffer.borrow_mut().open_batch().is_some_and(|it| it.last_handle == Some(handle));
+        if is_last_writer {
+            opened.file().end_append();
+        }
         let saved = self.finish(opened.file()).await;
         opened.failure.get().map_or(saved, Err)
     }
@@ -336,7 +342,7 @@ impl Writer {
         let crowded = files.iter().map(unsealed).sum::<usize>() > DIRTY_BYTES_MAX / 2;
         for file in &files {
             if crowded {
-                self.seal(file);
+                self.seal_if_whole(file);
             }
             file.changed.notify();
         }
@@ -363,20 +369,20 @@ impl Writer {
         let opens_batch = buffer.open_batch().is_none();
         let was_owed = buffer.open_batch().is_some_and(|batch| batch.is_owed());
         let batch = buffer.push(edit, self.session.host().now());
-        let is_overdue =
-            batch.awaits_piece_until.take().is_some() && batch.seal_time <= self.session.host().now();
+        let was_awaited = batch.awaits_piece_until.take().is_some();
         batch.revoke = batch.revoke.max(revoke);
         batch.room.extend(room);
         batch.handles.extend(handle);
+        batch.last_handle = handle;
         batch.users.extend(users);
         drop(buffer);
         if !was_owed {
             file.update_note();
         }
-        if is_overdue || file.buffer.borrow().is_full_for(1) {
+        if file.buffer.borrow().is_full_for(1) {
             self.seal(file);
         }
-        if opens_batch {
+        if opens_batch || was_awaited {
             self.start_committer(file);
             file.changed.notify();
         }
@@ -387,6 +393,13 @@ impl Writer {
         if let Some(batch) = file.buffer.borrow_mut().open_batch() {
             self.start_saving(file, batch);
             file.changed.notify();
+        }
+    }
+
+    /// For a caller that lacks the inode's lock, and so may have come between the pieces of an append.
+    fn seal_if_whole(&self, file: &Rc<File>) {
+        if !file.buffer.borrow_mut().is_amid_append() {
+            self.seal(file);
         }
     }
 

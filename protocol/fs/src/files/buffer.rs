@@ -81,6 +81,7 @@ pub(crate) struct Batch {
     /// Those through which its writes were made, and who made them.
     pub handles: BTreeSet<Handle>,
     pub users: BTreeSet<User>,
+    pub last_handle: Option<Handle>,
     pub merged: Option<Merged>,
     /// Its share of the node's bound on dirty bytes.
     pub room: Vec<Permit>,
@@ -286,6 +287,7 @@ impl Buffer {
                 is_tentative: false,
                 handles: BTreeSet::new(),
                 users: BTreeSet::new(),
+                last_handle: None,
                 merged: None,
                 room: Vec::new(),
                 small_file: true,

@@ -128,6 +128,9 @@ impl Session {
             true => Some(self.0.kernel.pause_writes(ino).await),
             false => None,
         };
+        if !tenure.is_stranded() {
+            file.end_append();
+        }
         let _returning = writing.then(|| file.begin(Activity::Returning));
         // A recall can also come when the token and the pages have gone already.
         let has_pages = self.covers_pages(file) && self.0.files.may_have_pages(ino);

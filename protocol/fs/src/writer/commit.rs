@@ -22,7 +22,7 @@ impl Writer {
     pub async fn commit_writes(&self, ino: Ino) -> Result<()> {
         let Some(file) = self.files.file(ino).filter(|_| self.files.has_writes(ino)) else { return Ok(()) };
         let began = self.session.host().now();
-        self.seal(&file);
+        self.seal_if_whole(&file);
         let outcome = file.save().await;
         self.session.host().meters().observe("client_flush", self.session.host().now() - began);
         outcome
@@ -52,6 +52,7 @@ impl Writer {
             // This is how copying tools end, and their `close` then needs no call.
             file.tenure.set_finished(true);
         }
+        file.end_append();
         self.commit_writes(file.ino).await?;
         let changed = call.outcome.get().and_then(Result::ok);
         Ok(changed.filter(|attr| call.caller.as_ref().is_none_or(|it| it.acts_as_owner(attr))))

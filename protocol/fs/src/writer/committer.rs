@@ -2,6 +2,7 @@
 //!
 //! It makes one call at a time, so none of them can overtake another. Everybody else only says what is wanted.
 
+use std::pin::pin;
 use std::rc::Rc;
 use std::time::Duration;
 
@@ -14,6 +15,8 @@ use crate::files::buffer::{Batch, COMMIT_DELAY, Stage};
 use crate::files::{Activity, File, Open};
 
 const COMMIT_BYTES: usize = 64 * MIB;
+/// Whoever has the inode's lock may itself be waiting for the commit.
+const PAUSE_WAIT_MAX: Duration = Duration::from_secs(1);
 /// The mark of a released file stays this long, so that the `rename` which ends a save has the disks first.
 const CLEARING_DELAY: Duration = Duration::from_millis(5);
 
@@ -22,6 +25,8 @@ enum Step {
     Acquire(WriteMode),
     Mark(Marking),
     Merge,
+    /// The open batch is due, and may end with only a part of an append.
+    AwaitPiece,
     Commit,
     /// The batch in this place is a truncation.
     Truncate(usize),
@@ -52,6 +57,7 @@ impl Writer {
                     }
                 }
                 Step::Mark(marking) => self.send_mark(file, marking).await,
+                Step::AwaitPiece => self.await_piece(file).await,
                 Step::Merge => self.merge_first(file).await,
                 Step::Truncate(index) => self.truncate_at(file, index).await,
                 Step::Commit => {
@@ -85,6 +91,12 @@ impl Writer {
         if commit_time.is_some_and(|time| time <= self.session.host().now()) {
             return if first.is_some_and(Batch::is_ready) { Step::Commit } else { Step::Merge };
         }
+        let is_overdue = |last: &Batch| {
+            matches!(last.stage, Stage::Open) && (seal_time.is_none() || buffer.is_flushing_all())
+        };
+        if buffer.batches.back().is_some_and(is_overdue) && !tenure.is_stranded() {
+            return Step::AwaitPiece;
+        }
         if let Some(mode) = self.token_to_ask_for(file) {
             return Step::Acquire(mode);
         }
@@ -102,6 +114,17 @@ impl Writer {
         }
     }
 
+    async fn await_piece(&self, file: &Rc<File>) {
+        let has_come = pin!(file.changed.wait_until(|| !file.buffer.borrow_mut().is_amid_append()));
+        let paused = select(has_come, self.session.kernel().pause_writes(file.ino));
+        drop(self.session.host().timeout(PAUSE_WAIT_MAX, paused).await);
+        if self.session.sync_lease().is_some() && !file.tenure.is_stranded() {
+            self.seal(file);
+        } else {
+            self.session.wait_for_lease().await;
+        }
+    }
+
     /// Drops what must not wait, and seals the open batch if that is due. Returns when it must be called again.
     fn tidy(&self, file: &Rc<File>) -> Option<Instant> {
         self.session.sync_lease();
@@ -113,6 +136,7 @@ impl Writer {
         stuck.inspect(|&error| self.session.fence(file, error));
         if !self.files.is_open_for_writing(file) {
             file.buffer.borrow_mut().begin_flush();
+            self.seal(file);
         }
         // Time in which the node was away does not count.
         if let Some(batch) = file.buffer.borrow_mut().open_batch().filter(|_| file.tenure.is_stranded()) {
@@ -130,7 +154,7 @@ impl Writer {
         let seal_time = buffer.open_batch().map(|it| it.seal_time.max(whole_at));
         if buffer.is_flushing_all() || seal_time.is_some_and(|time| time <= now) {
             drop(buffer);
-            self.seal(file);
+            self.seal_if_whole(file);
         }
         flush_time.into_iter().chain(seal_time).filter(|&time| time > now).min()
     }

@@ -1,11 +1,13 @@
 //! A kernel that keeps all that it is allowed to, and is slow to forget it.
 
+use std::any::Any;
 use std::cell::{Cell, OnceCell, RefCell};
 use std::collections::{BTreeMap, BTreeSet};
 use std::rc::Rc;
 use std::time::Duration;
 
 use futures::FutureExt;
+use futures::future::{LocalBoxFuture, OptionFuture};
 use larkfs_base::{Bytes, Ino, Instant, MIB};
 use larkfs_fs::{Client, Forgetting, Handle, Kernel, Result};
 use larkfs_host::{Host, Signal};
@@ -47,13 +49,24 @@ pub struct KeepingKernel {
     /// If set, it deals with notices of growth one at a time, and each takes this long.
     pub growing_time: Cell<Option<Duration>>,
     growing_until: Cell<Instant>,
+    /// A program's `write` has the inode's lock until then.
+    pub writing_until: Cell<Instant>,
 }
 
 impl KeepingKernel {
     pub fn new(host: Host) -> KeepingKernel {
-        let (client, kept, fills, growing_time, growing_until) = Default::default();
+        let (client, kept, fills, growing_time, growing_until, writing_until) = Default::default();
         let forgetting_time = Cell::new(FORGETTING_TIME);
-        KeepingKernel { host, client, kept, fills, forgetting_time, growing_time, growing_until }
+        KeepingKernel {
+            host,
+            client,
+            kept,
+            fills,
+            forgetting_time,
+            growing_time,
+            growing_until,
+            writing_until,
+        }
     }
 
     pub fn attach(&self, client: Client) {
@@ -118,6 +131,11 @@ impl Kernel for KeepingKernel {
             write_back(client, kept.clone(), ino).await;
             kept.borrow_mut().pages.retain(|key, _| key.0 != ino);
         })
+    }
+
+    fn pause_writes(&self, _: Ino) -> LocalBoxFuture<'static, Box<dyn Any>> {
+        let end = Some(self.writing_until.get()).filter(|&end| end > self.host.now());
+        OptionFuture::from(end.map(|end| self.host.sleep_until(end))).map(|_| Box::new(()) as _).boxed_local()
     }
 
     fn drain(&self, ino: Ino) -> Forgetting {

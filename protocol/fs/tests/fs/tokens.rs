@@ -3,7 +3,7 @@
 use std::time::Duration;
 
 use larkfs_base::{Bytes, Ino, MIB};
-use larkfs_fs::{Access, Place, SetAttr, WriteMode};
+use larkfs_fs::{Access, Place, Revocation, Saving, Seek, SetAttr, WriteMode};
 
 use crate::cluster::{LEASE_ENDS, Shorthand, Workstation, cluster, manager_and_others, noise, time_of};
 
@@ -315,5 +315,35 @@ fn each_way_of_saving_waits_for_few_commits() {
         });
         ws[4].close(handle).and(ws[4].rename("new", "scene")).unwrap();
         assert!(by_rename == 3 && synced <= syncs_max, "{access:?}: {by_rename} and {synced}");
+    }
+}
+
+#[test]
+fn no_call_that_comes_between_the_pieces_of_an_append_has_the_first_saved_alone() {
+    for way in 0..4 {
+        let (world, ws) = cluster(12, 5);
+        let ino = ws[0].save(ROOT, "log", "old".into());
+        let caller = &ws[if way == 0 { 1 } else { 4 }];
+        let (handle, other, fs) =
+            (ws[4].open(ino, Access::Write), caller.open(ino, Access::Write), caller.node.fs());
+        ws[4].kernel.writing_until.set(ws[4].computer.host().now() + LEASE_ENDS);
+        ws[4]
+            .run(async move |fs| {
+                fs.write(handle, Place::End, " half".into(), Revocation::Nothing, Saving::WithNext).await
+            })
+            .unwrap();
+        let call = caller.computer.spawn(async move {
+            match way {
+                0 => fs.fsync(other).await,
+                1 => fs.flush(other, None).await,
+                2 => fs.seek(other, 0, Seek::Hole).await.map(drop),
+                _ => Ok(()),
+            }
+        });
+        world.run_for(Duration::from_millis(if way == 3 { 1500 } else { 500 }));
+        assert_eq!(ws[2].contents(ino), "old", "way {way}");
+        ws[4].write(handle, Place::End, " and half").unwrap();
+        world.run_for(Duration::from_millis(1100));
+        assert_eq!((call.take(), ws[2].contents(ino)), (Some(Ok(())), "old half and half".into()));
     }
 }
