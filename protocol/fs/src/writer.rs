@@ -219,7 +219,7 @@ impl Writer {
 
     pub async fn fsync(&self, handle: Handle) -> Result<()> {
         let opened = self.files.opened(handle)?;
-        opened.file().end_append();
+        opened.file().end_write();
         // A file that has only been created is saved already, and is probably about to be written.
         let is_unwritten = opened.file().commits.get() == 0 && !self.files.has_writes(opened.file().ino);
         let saved = if is_unwritten { Ok(()) } else { self.flush(handle).await };
@@ -253,7 +253,7 @@ impl Writer {
         let is_last_writer =
             opened.file().buffer.borrow_mut().open_batch().is_some_and(|it| it.last_handle == Some(handle));
         if is_last_writer {
-            opened.file().end_append();
+            opened.file().end_write();
         }
         let saved = self.finish(opened.file()).await;
         opened.failure.get().map_or(saved, Err)
@@ -396,9 +396,9 @@ impl Writer {
         }
     }
 
-    /// For a caller that lacks the inode's lock, and so may have come between the pieces of an append.
+    /// For a caller that lacks the inode's lock, and so may have come between the pieces of a write.
     fn seal_if_whole(&self, file: &Rc<File>) {
-        if !file.buffer.borrow_mut().is_amid_append() {
+        if !file.buffer.borrow_mut().awaits_piece() {
             self.seal(file);
         }
     }

@@ -50,6 +50,8 @@ def users(cluster, a, b, c):
         mapping = Map(descriptor := as_user(HOLDER, lambda: os.open(a + way, os.O_RDWR)), PAGE)
         return [(status_of(lambda turn=turn: hold(way, descriptor, mapping, turn)), contents(c + way, turn, 1)) for turn in range(ROUNDS)]
 
+    os.chdir(os.path.dirname(a))
+    a = os.path.basename(a)
     for name in "lock", "other lock", *WAYS:
         save(b + name, b"0" * 16 * PAGE), os.chmod(b + name, 0o666)
     filler = os.open(b, os.O_WRONLY | os.O_CREAT)

@@ -46,7 +46,7 @@ impl Changes {
     pub(super) async fn vouch_for_file(&self, ino: Ino) -> Result<()> {
         let Some(file) = self.files.file(ino) else { return Ok(()) };
         self.session.collect_stores(ino).await;
-        file.end_append();
+        file.end_write();
         self.writer.finish(&file).await
     }
 

@@ -247,6 +247,10 @@ impl Buffer {
         self.accepted().any(Batch::has_appends)
     }
 
+    pub fn awaits_piece(&mut self) -> bool {
+        self.open_batch().is_some_and(|batch| batch.awaits_piece_until.is_some())
+    }
+
     pub fn is_amid_append(&mut self) -> bool {
         let ends_with_append = |batch: &Batch| batch.edits.last().is_some_and(Edit::is_append);
         self.open_batch().is_some_and(|batch| batch.awaits_piece_until.is_some() && ends_with_append(batch))

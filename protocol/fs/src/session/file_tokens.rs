@@ -129,7 +129,7 @@ impl Session {
             false => None,
         };
         if !tenure.is_stranded() {
-            file.end_append();
+            file.end_write();
         }
         let _returning = writing.then(|| file.begin(Activity::Returning));
         // A recall can also come when the token and the pages have gone already.

@@ -52,7 +52,7 @@ impl Writer {
             // This is how copying tools end, and their `close` then needs no call.
             file.tenure.set_finished(true);
         }
-        file.end_append();
+        file.end_write();
         self.commit_writes(file.ino).await?;
         let changed = call.outcome.get().and_then(Result::ok);
         Ok(changed.filter(|attr| call.caller.as_ref().is_none_or(|it| it.acts_as_owner(attr))))

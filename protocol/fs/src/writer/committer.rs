@@ -25,7 +25,7 @@ enum Step {
     Acquire(WriteMode),
     Mark(Marking),
     Merge,
-    /// The open batch is due, and may end with only a part of an append.
+    /// The open batch is due, and may end with only a part of a write.
     AwaitPiece,
     Commit,
     /// The batch in this place is a truncation.
@@ -115,7 +115,7 @@ impl Writer {
     }
 
     async fn await_piece(&self, file: &Rc<File>) {
-        let has_come = pin!(file.changed.wait_until(|| !file.buffer.borrow_mut().is_amid_append()));
+        let has_come = pin!(file.changed.wait_until(|| !file.buffer.borrow_mut().awaits_piece()));
         let paused = select(has_come, self.session.kernel().pause_writes(file.ino));
         drop(self.session.host().timeout(PAUSE_WAIT_MAX, paused).await);
         if self.session.sync_lease().is_some() && !file.tenure.is_stranded() {
