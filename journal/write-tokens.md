@@ -81,6 +81,10 @@ Each case of `lab/bugs` for these bugs was run once on the new mount, at 85d5a51
 | L30 | No unlock succeeded after a dropped store. But an unlock on a full cluster fences its user's unsaved mappings, so their programs get `SIGBUS`, and the scripts that wait for those programs fail. |
 | L49, W19 | They show. See below. |
 
+The outside checker and the scripts then found two more.
+- **Another machine read half of an append,** with no fault. The kernel had split it, and a flush sealed the batch in between. A flush that lacks the inode's lock now waits for the next piece, or gets that lock first. It gives up after a second.
+- **A clean stop left marks** on files that were open `O_RDWR`. It now drops their pages, after which the marks can go. A later fill marks the file again.
+
 ## What is left
 - **B9.** No request says whether a page has been stored to. So a file that a dead machine had open `O_RDWR`, or had written and not closed, replaces no other until it is touched.
 - **L49.** A write that outlasts its descriptor's `close` can no longer land on a save, and leaves a mark if it is lost. But Linux sends nothing that an exit waits for after it.

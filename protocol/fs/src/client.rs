@@ -444,7 +444,17 @@ impl Client {
 
     /// Returns at an instant when [`Client::holds_map`] is true. That may take the recall of a writer.
     pub async fn acquire_map(&self, handle: Handle) -> Result<()> {
-        self.parts.session.acquire_map(self.parts.files.opened(handle)?.file()).await
+        let Parts { files, session, writer, .. } = &*self.parts;
+        let file = files.opened(handle)?.file().clone();
+        loop {
+            session.acquire_map(&file).await?;
+            if !writer.is_stopping() || !files.may_be_mapped_for_writing(file.ino) || file.has_had_pages.get()
+            {
+                return Ok(());
+            }
+            let _marked = writer.mark_for_opener(&file).await;
+            file.has_had_pages.set(true);
+        }
     }
 
     /// Says that dropping the file's pages may go on for this long after the lease has ended.

@@ -260,7 +260,16 @@ impl Writer {
     }
 
     pub async fn flush_all(&self) -> Result<()> {
+        // Once a file's pages have gone, nothing can be stored to it unseen, and so its mark can go too.
+        let mut mapped = self.files.all();
+        mapped.retain(|file| !self.files.mappers(file).is_empty());
+        mapped.iter().for_each(|file| file.has_had_pages.set(true));
         self.dirty.is_stopping.set(true);
+        let drops = mapped.iter().map(async |file| {
+            self.session.give_up(file, false, true).await;
+            file.has_had_pages.set(file.tenure.is(Activity::DroppingPages));
+        });
+        join_all(drops).await;
         self.sync().await
     }
 

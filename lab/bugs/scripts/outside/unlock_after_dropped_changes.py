@@ -8,13 +8,12 @@ A program that has changed nothing must still be able to unlock. Exits 1 if any 
 """
 import fcntl, signal, subprocess, sys
 from pathlib import Path
-from common import IS_NEW_MOUNT, judge, say
+from common import judge, say
 
 PROGRAM = """
 import ctypes, fcntl, mmap, os, sys
 import users
-base, role, user = sys.argv[1:]
-os.setuid(int(user))
+base, role = sys.argv[1:]
 users.become(users.HOLDER if "loser" in role or role in ("holder", "closed") else users.STRANGER + ["neighbour", "heir", "writer", "idle"].index(role))
 libc = ctypes.CDLL(None)
 libc.mmap.restype = ctypes.c_void_p
@@ -52,10 +51,8 @@ LOSERS = {"holder": None, "closed": None, "neighbour": "loser", "heir": "loser",
 
 
 def start(c, name, role):
-    # The new mount tells users apart, and not programs.
-    user = 1000 + (role == "idle") if IS_NEW_MOUNT else 0
-    program = subprocess.Popen([sys.executable, "-c", PROGRAM, f"{name}.", role, str(user)], stdin=subprocess.PIPE,
-                               stdout=subprocess.PIPE, stderr=subprocess.DEVNULL, bufsize=0, cwd=c.mounts[0])
+    program = subprocess.Popen([sys.executable, "-c", PROGRAM, f"{c.mounts[0]}/{name}.", role], stdin=subprocess.PIPE,
+                               stdout=subprocess.PIPE, stderr=subprocess.DEVNULL, bufsize=0)
     assert program.stdout.readline()
     return program
 
@@ -63,7 +60,7 @@ def start(c, name, role):
 def case(c):
     for role in LOSERS:
         for name in "counter", "lost", role:
-            (path := Path(c.mounts[2], f"{role}.{name}")).write_bytes(b"0"), path.chmod(0o666)
+            Path(c.mounts[2], f"{role}.{name}").write_bytes(b"0")
     losers = [start(c, role, loser) for role, loser in LOSERS.items() if loser]
     programs = {role: start(c, role, role) for role in LOSERS}
     programs["writer"].stdin.write(b"\n"), programs["writer"].stdout.readline()

@@ -1,9 +1,12 @@
 #!/usr/bin/env python3
-"""The cluster is full. A user's programs take a lock again and again, and store to a mapping of another file, each in its own way.
+"""On a full cluster, a user's programs take a lock again and again, and store to a mapping of another file.
 
-Exits 1 if an unlock succeeds although its byte is not saved and nobody has had `SIGBUS`, or if another user's unlock fails meanwhile.
+Exits 1 if an unlock succeeds although its byte is not saved and nobody has had `SIGBUS`,
+or if another user's unlock fails meanwhile.
 """
-import fcntl, os, signal
+import fcntl
+import os
+import signal
 
 from kernel_cases import MIB, PAGE, Map, common, contents, in_child, main, save, say
 
@@ -48,10 +51,11 @@ def users(cluster, a, b, c):
 
     def rounds(way):
         mapping = Map(descriptor := as_user(HOLDER, lambda: os.open(a + way, os.O_RDWR)), PAGE)
-        return [(status_of(lambda turn=turn: hold(way, descriptor, mapping, turn)), contents(c + way, turn, 1)) for turn in range(ROUNDS)]
+        return [
+            (status_of(lambda turn=turn: hold(way, descriptor, mapping, turn)), contents(c + way, turn, 1))
+            for turn in range(ROUNDS)
+        ]
 
-    os.chdir(os.path.dirname(a))
-    a = os.path.basename(a)
     for name in "lock", "other lock", *WAYS:
         save(b + name, b"0" * 16 * PAGE), os.chmod(b + name, 0o666)
     filler = os.open(b, os.O_WRONLY | os.O_CREAT)

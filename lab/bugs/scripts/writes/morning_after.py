@@ -36,7 +36,7 @@ def case(cluster):
     commands += ["! sync killed/log && mv killed/log killed/log.1", "! mv killed old && ! mv killed old"]
     commands += [f"grep -q 'is not moved.*\"killed/mapped\"' {cluster.home}/0.log", "! find killed -type f -exec sync {} + && mv killed old"]
     if IS_NEW_MOUNT:
-        commands[1:] = ["mv killed/log killed/log.1", "! mv killed/log.1 scene", "! sync killed/log.1 && mv killed/log.1 scene"]
+        commands[1:] = ["mv killed/log killed/log.1", "! mv killed/log.1 scene", "! sync killed/log.1 && ! mv killed/log.1 scene && touch killed/log.1 && mv killed/log.1 scene"]
         commands += ["mv killed old", "! mv old/mapped scene", f"grep -q 'replaces no other.*mapped' {cluster.home}/0.log"]
     commands += [f"sync stopped/{name} && mv stopped/{name} scene" for name in ("log", "job", "mapped")]
     outcomes = {command: run("sh", "-c", command, cwd=top) for command in commands}

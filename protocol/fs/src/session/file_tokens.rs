@@ -116,7 +116,7 @@ impl Session {
         }
     }
 
-    async fn give_up(&self, file: &Rc<File>, writing: bool, map: bool) {
+    pub async fn give_up(&self, file: &Rc<File>, writing: bool, map: bool) {
         let (ino, tenure) = (file.ino, &file.tenure);
         // Their stores may be waiting for the very token that is being recalled.
         let map = map && !tenure.is(Activity::DroppingOldPages);

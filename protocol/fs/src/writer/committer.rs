@@ -190,7 +190,8 @@ impl Writer {
 
     /// No request tells of a store to a mapping, or even of the mapping.
     fn may_change_unseen(&self, file: &File) -> bool {
-        file.tenure.is(Activity::Opening) || !self.files.mappers(file).is_empty()
+        file.tenure.is(Activity::Opening)
+            || !self.files.mappers(file).is_empty() && (!self.is_stopping() || file.has_had_pages.get())
     }
 
     /// Whether the token and the mark should go once the buffer is empty.

@@ -476,3 +476,19 @@ fn an_fsync_beside_a_steady_writer_on_a_slow_link_ends_once_the_earlier_writes_a
 fn so_does_a_rename_of_that_writers_file() {
     call_beside_a_steady_writer(async |fs, dir, _| fs.mv(dir, b"take", dir, b"old", true).await);
 }
+
+#[test]
+fn a_clean_stop_leaves_no_mark_on_a_mapped_file_unless_its_mapping_is_used_again() {
+    for (is_used_again, expected) in [(false, Ok(())), (true, LOST)] {
+        let job @ Job { ino, handle, .. } = Job::with(25, Access::ReadWrite);
+        job.write(4, handle);
+        job.ws[4].fill(ino, handle).unwrap();
+        job.ws[4].kernel.store(ino, |bytes| bytes[0] = b'D');
+        job.ws[4].run(async |fs| fs.flush_all().await).unwrap();
+        if is_used_again {
+            job.ws[4].fill(ino, handle).unwrap();
+        }
+        job.lose_writer();
+        assert_eq!((job.rename("new", "scene"), job.contents()), (expected, "Data".into()));
+    }
+}
