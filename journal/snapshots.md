@@ -50,7 +50,25 @@ It shares nothing with the rest of the mount, since nothing in it changes. A sna
 
 ## How it is checked
 The checker's other workloads race on shared files, so what a snapshot should hold of them is a search. Each writer of `check/snapshots` instead changes a tree of its own by atomic steps, so the tree in a snapshot names the step at which it was cut.
-A shard's own test compares snapshots with copies through 12,000 random steps, and requires the bytes held to be exactly those that some snapshot sees.
+A shard's own test compares snapshots with copies through 12,000 random steps, and requires the bytes held to be exactly those that some snapshot sees. It found one exception, which the test now models:
+a file that is restored before it was reaped is also kept for the snapshots that were taken while it had no name. That costs room until those are dropped, and curing it would rewrite all its extents.
 
 Each of ten planted bugs is caught. Six fall to the simulator's first ten seeds. `snapshots-ignore-intents` took 59 seeds with chosen faults, since a reader must come while an intent stands.
 Twelve cramped seeds missed `history-keeps-its-room`, so a test that writes twice what the disks hold shows it. The bugs in backups and quotas are shown on real mounts.
+
+## Figures
+`scripts/bench-history --files 100000`: three nodes on four cores of an overloaded host, in the development build, one run on each mount. Ranges are of its three rounds, each with a hundred files changed.
+
+| Seconds | Old mount | New mount |
+|---|---|---|
+| `snapshot take` | 0.013 to 0.028 | 0.014 to 0.026 |
+| `changes` | 0.14 to 0.17 | 0.15 to 0.25 |
+| `backup`, full | 21 | 27 |
+| `backup`, linking every file | 4.9 | 6.0 |
+| `backup`, recycling | 0.26 to 0.49 | 0.35 to 0.64 |
+| `restore` of all 100,000 | 20 | 39 |
+| `du`, the first time | 0.67 | 0.85 |
+| `du` | 0.08 to 0.15 | 0.20 to 0.32 |
+
+The new mount's run came first. `du` then sent one request for each directory and shard, and its buckets had 64 inodes instead of 16. Those two changes were not timed apart.
+Not measured: a million files, and what a snapshot each second costs the peak's saves.

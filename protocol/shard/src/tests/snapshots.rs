@@ -17,6 +17,9 @@ struct Rig {
     /// What the shard goes by. It lags.
     known: Catalog,
     copies: BTreeMap<Epoch, Tree>,
+    /// Files that were orphans at a snapshot, and got a name back before they were reaped. Their extents have lived on
+    /// without a break, so the snapshot keeps those although it has no name for them.
+    orphans_kept: Vec<(Epoch, Contents)>,
     /// The write that each byte of each segment comes from.
     segments: Vec<Vec<(u64, u32)>>,
 }
@@ -104,6 +107,7 @@ impl Rig {
     fn revive(&mut self, snapshot: Epoch, name: Name) {
         let (ino, contents) = self.copies[&snapshot][&name].clone();
         let old = self.state().at(snapshot).unwrap().version(ino).unwrap();
+        let orphan = self.state().get(keys::orphan(ino)).filter(|_| self.state().attr(ino).is_ok());
         let mut steps =
             std::iter::repeat_with(|| self.change(|draft| draft.exhume(snapshot, old.clone())).transpose());
         // A long one is abandoned midway.
@@ -111,6 +115,8 @@ impl Rig {
             let link = Link { dir: Ino::ROOT, name: name.clone() };
             self.set_name(&name, Some(ino), Some(Step::Revive { ino, version, link }));
             assert!(self.present()[&name].1 == contents);
+            let meanwhile = self.copies.keys().filter(|&&epoch| orphan.is_some_and(|it| it.since < epoch));
+            self.orphans_kept.extend(meanwhile.map(|&epoch| (epoch, contents.clone())));
         }
     }
 
@@ -201,11 +207,11 @@ impl Rig {
         self.trim();
         let present = self.present();
         let bytes_with = |is_counted: fn(Retention) -> bool| {
-            let counted =
-                self.copies.iter().filter(|(epoch, _)| is_counted(self.catalog.snapshots[epoch].retention));
-            let files = counted.map(|(_, tree)| tree).chain([&present]).flat_map(Tree::values);
-            std::collections::BTreeSet::from_iter(files.flat_map(|(_, contents)| contents.iter().flatten()))
-                .len() as u64
+            let counts = |epoch| self.catalog.snapshots.get(epoch).is_some_and(|it| is_counted(it.retention));
+            let trees = self.copies.iter().filter(|(epoch, _)| counts(epoch)).map(|(_, tree)| tree);
+            let files = trees.chain([&present]).flat_map(Tree::values).map(|(_, contents)| contents);
+            let orphans = self.orphans_kept.iter().filter(|it| counts(&it.0)).map(|(_, contents)| contents);
+            std::collections::BTreeSet::from_iter(files.chain(orphans).flatten().flatten()).len() as u64
         };
         let (live, pinned, all) =
             (bytes_with(|_| false), bytes_with(|it| it == Retention::Pinned), bytes_with(|_| true));
