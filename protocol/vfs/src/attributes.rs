@@ -128,7 +128,7 @@ impl Vfs {
         let set = self.change_of(origin, vnode, change).await?;
         // The change may be made although its caller is killed, and no manager tells this node of its own changes.
         let unanswered = scopeguard::guard((), |()| {
-            self.after_changes_of(origin, move |vfs| vfs.settle_after_lock(vnode))
+            self.after_changes_of(origin, move |vfs| vfs.settle_after_save(vnode))
         });
         let changed = async {
             if set.size.is_some() {

@@ -50,7 +50,8 @@ impl Vfs {
                 false => Box::pin(self.client.read_pages(handle, offset, len)).await?,
             };
             let (attr, end) = (self.client.peek(vnode.ino()).await?, offset + bytes.len() as u64);
-            if !self.settle(vnode, &attr).await {
+            if !self.settle(vnode, &attr).await || self.settling.is_cutting(vnode) && !pages.is_kept_serving()
+            {
                 let ends_early = end < asked.end && *self.kernel_sizes(vnode).end() > end;
                 let cut = self.settling.stuck_cut(self, vnode).await;
                 let would_be_cleared =

@@ -37,6 +37,10 @@ pub(crate) struct Settling {
 }
 
 impl Settling {
+    pub fn is_cutting(&self, vnode: Vnode) -> bool {
+        self.cuts.borrow().contains_key(&vnode)
+    }
+
     /// The size of a cut that does not end by itself, and so is waiting for a fill.
     pub async fn stuck_cut(&self, vfs: &Vfs, vnode: Vnode) -> Option<u64> {
         let cut = || self.cuts.borrow().get(&vnode).map(|&(_, size)| size);
@@ -255,9 +259,13 @@ impl Vfs {
         }
         self.errands.give_up_refreshing_below(vnode, size);
         self.vnodes.get(vnode, |known| known.sizes = *known.sizes.start()..=size.max(*known.sizes.end()));
-        let raised = self.kernel.raise_size(vnode, size).map(|()| None);
+        let raised = self.kernel.raise_size(vnode, size).map(|()| None).shared();
         let is_raised = |copy: KernelCopy| copy.size >= size;
-        let has_risen = self.watch(vnode, raised, is_raised).await.is_none_or(is_raised);
+        let has_risen = self.watch(vnode, raised.clone(), is_raised).await.is_none_or(is_raised);
+        // A write may have raised it instead. The notice would then come late, perhaps after the next cut.
+        if pages.is_changing() || *self.kernel_sizes(vnode).start() >= size {
+            let _or_it_waits_for_a_page = self.host.timeout(PATIENCE, raised).await;
+        }
         if has_risen && *self.kernel_sizes(vnode).end() >= size {
             self.note_growth(vnode, size);
         }
@@ -339,12 +347,19 @@ impl Vfs {
         self.settle_afresh_after(vnode, self.kernel.touch(ErrandId::OTHER, vnode));
     }
 
+    /// The same for a call that has been given up, and whose truncation may be on its way.
+    pub(crate) fn settle_after_save(&self, vnode: Vnode) {
+        let vfs = self.shared();
+        self.host.spawn(async move {
+            let _its_handles_report_that = vfs.client.save(vnode.ino()).await;
+            vfs.settle_after_lock(vnode);
+        });
+    }
+
     fn settle_afresh_after(&self, vnode: Vnode, wait: Finished) {
         let vfs = self.shared();
         self.host.spawn(async move {
             wait.await;
-            // Unlike a peek, this waits for a truncation whose caller has been killed.
-            let _ = vfs.client.getattr(vnode.ino()).await;
             if vfs.vnodes.get(vnode, |known| (known.rights, known.sizes) = (None, 0..=u64::MAX)).is_some() {
                 vfs.settle_unasked(vnode).await;
             }
