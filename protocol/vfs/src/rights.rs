@@ -8,6 +8,7 @@ use larkfs_fs::{ACCESS_ACL, Attr, Caller, Client, Kind, Refusal, Revocation};
 
 use crate::error::{Error, Result};
 use crate::ids::Vnode;
+use crate::kernel::SystemCall;
 use crate::types::{AccessMode, OpenFlags, Origin};
 use crate::vfs::Vfs;
 
@@ -81,8 +82,9 @@ impl Vfs {
         file: &Attr,
         flags: OpenFlags,
     ) -> Result<()> {
+        let is_unseen_root = origin.uid == 0 && self.kernel.system_call(origin).await == SystemCall::Unknown;
         let caller = match self.kernel.caller(origin) {
-            Caller { is_hidden, uid, .. } if is_hidden || origin.thread == 0 => {
+            Caller { is_hidden, uid, .. } if is_hidden || is_unseen_root => {
                 Caller { uid, groups: vec![origin.gid], is_hidden: true, ..Caller::default() }
             }
             seen => seen,
