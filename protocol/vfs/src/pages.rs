@@ -8,7 +8,7 @@ use std::cell::{Cell, RefCell};
 use std::collections::{BTreeMap, BTreeSet};
 use std::future::poll_fn;
 use std::ops::Range;
-use std::rc::Rc;
+use std::rc::{Rc, Weak};
 use std::task::Poll;
 use std::time::Duration;
 
@@ -337,11 +337,13 @@ pub(crate) struct Pages {
     host: Host,
     kernel: Rc<dyn Kernel>,
     open: RefCell<BTreeMap<Vnode, Rc<FilePages>>>,
+    /// Those that were closed during a sweep. That must go round the fills of whoever opens them next.
+    closed: RefCell<BTreeMap<Vnode, Weak<FilePages>>>,
 }
 
 impl Pages {
     pub fn new(host: &Host, kernel: Rc<dyn Kernel>) -> Pages {
-        Pages { host: host.clone(), kernel, open: RefCell::default() }
+        Pages { host: host.clone(), kernel, open: RefCell::default(), closed: RefCell::default() }
     }
 
     pub fn of(&self, vnode: Vnode) -> Option<Rc<FilePages>> {
@@ -371,7 +373,13 @@ impl Pages {
             changed: Signal::default(),
             writing: Writing::default(),
         };
-        let pages = self.open.borrow_mut().entry(vnode).or_insert_with(|| Rc::new(first())).clone();
+        let earlier = self.closed.borrow_mut().remove(&vnode).and_then(|pages| pages.upgrade());
+        let pages = self
+            .open
+            .borrow_mut()
+            .entry(vnode)
+            .or_insert_with(|| earlier.unwrap_or_else(|| Rc::new(first())))
+            .clone();
         pages.handles.borrow_mut().insert(fh);
         pages
     }
@@ -381,6 +389,9 @@ impl Pages {
         let mut handles = pages.handles.borrow_mut();
         if handles.remove(&fh) && handles.is_empty() {
             self.open.borrow_mut().remove(&vnode);
+            let mut closed = self.closed.borrow_mut();
+            closed.retain(|_, pages| pages.strong_count() > 0);
+            closed.extend(pages.is_being_swept().then(|| (vnode, Rc::downgrade(&pages))));
         }
     }
 }

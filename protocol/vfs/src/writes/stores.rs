@@ -13,7 +13,7 @@ use std::pin::pin;
 use std::rc::Rc;
 use std::time::Duration;
 
-use futures::future::select;
+use futures::future::{join_all, select};
 use larkfs_base::{Bytes, Ino};
 use larkfs_fs::{Attr, Handle, WriteMode};
 use larkfs_host::Signal;
@@ -22,13 +22,15 @@ use super::Turns;
 use crate::error::Result;
 use crate::ids::{Fh, Vnode};
 use crate::notes::{Note, Noted};
-use crate::pages::{FilePages, PAGE_BYTES, WHOLE_FILE};
+use crate::pages::{FilePages, PAGE_BYTES, STUCK_AFTER, WHOLE_FILE};
 use crate::settling::PATIENCE;
 use crate::vfs::Vfs;
 use crate::vnodes::Role;
 
 /// A page's write-back can wait in the kernel behind one earlier one. What comes later than that was stored later.
 const COLLECTING_ROUNDS_MAX: usize = 4;
+/// Each has a thread.
+const STUCK_DROPS_MAX: usize = 16;
 const TRUNCATION_TIME_MAX: Duration = Duration::from_secs(2);
 
 /// The state of a handle that can be mapped for writing.
@@ -203,8 +205,27 @@ impl Vfs {
             }
             if stores.is_truncating.get() || stores.are_waiting() && stores.taken.get() == taken {
                 self.host.meters().add("mount_pages_pinned", 1);
+                self.drop_round_dirty_pages(pages.vnode()).await;
                 return pages.writing.originals.pin(&self.client, pages.vnode().ino()).await;
             }
+        }
+    }
+
+    /// Nothing says at which pages a drop sticks, so its range is halved until only those are left.
+    async fn drop_round_dirty_pages(&self, vnode: Vnode) {
+        let mut stuck = Vec::from([0..self.kernel_sizes(vnode).end().div_ceil(PAGE_BYTES); 1]);
+        while (1..=STUCK_DROPS_MAX).contains(&stuck.len()) {
+            let halves = stuck
+                .iter()
+                .filter(|it| it.end - it.start > 1)
+                .flat_map(|it| [it.start..it.start.midpoint(it.end), it.start.midpoint(it.end)..it.end]);
+            let drops = halves.map(async |half| {
+                let dropped = self
+                    .kernel
+                    .drop_pages(vnode, half.start * PAGE_BYTES..half.end.saturating_mul(PAGE_BYTES));
+                self.host.timeout(STUCK_AFTER, dropped).await.err().map(|_| half)
+            });
+            stuck = join_all(drops).await.into_iter().flatten().collect();
         }
     }
 
