@@ -56,6 +56,18 @@ def stores_that_the_keeper_has_taken_are_saved_once_the_node_is_back(a, b, *_):
 
 
 @scenario
+def many_dirty_pages_do_not_keep_the_page_behind_them_in_sight(a, b, *_):
+    sh("truncate --size 257M f", a)
+    with Actor(b, "m = Mapping(os.open('f', O_RDWR), 257 << 20, True)", "m.load(256 << 20, 1)") as job:
+        job.does("for at in range(256): m.store(at << 20, b's' * (1 << 20))")
+        with down(1, by="pause"):
+            save(a / "f", b"n", 256 * MIB)
+            assert_waits(job, "m.load(256 << 20, 1)")
+        assert job.answer() in (b"n", b"")
+    (a / "f").unlink()
+
+
+@scenario
 def a_copy_does_not_stop_at_the_old_end_of_a_file(*dirs):
     a, b = dirs[0], dirs[2]
     for by in "pause", "kill":
