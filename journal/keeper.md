@@ -126,6 +126,8 @@ A stopped node's mount point read as an empty directory, and `rsync --delete` be
 Where no keeper is left, the new mount goes on top of the dead one, and at most one stays beneath.
 
 ## What is left
+- **One more `copy_file_range` has returned 0 at an old end** under stress, 2 s after its node's pause ended and 1 s after another node was killed (seed 1474919906). The cause is unknown. The bar
+  now also waits until the managers have the node down for each open file's size, but nothing shows that this was it.
 - **Sleep.** `before-sleep` is a lapse. A program that then waits for a page cannot be frozen, so by the kernel's source a machine that is busy on larkfs will refuse to sleep. No real sleep was tried.
 - **An exit during a lapse** does not wait for the stores of a mapping whose descriptor is closed, since the keeper has answered their write-backs. Holding one back would need a blocked thread for each of its pages.
 - **An upgrade breaks open files,** because only the same build can read the shared memory.

@@ -40,8 +40,13 @@ impl Vfs {
     }
 
     async fn recover(self: Rc<Self>, lapse: u64) {
+        let catch_up = async |vnode: Vnode| {
+            // Otherwise the file could grow again, untold, once the bar had gone.
+            let _may_be_gone = self.client.follow_size(vnode.ino()).await;
+            self.settle_unasked(vnode).await
+        };
         stream::iter(self.pages.all())
-            .for_each_concurrent(SETTLINGS_AT_ONCE_MAX, |pages| self.settle_unasked(pages.vnode()))
+            .for_each_concurrent(SETTLINGS_AT_ONCE_MAX, |pages| catch_up(pages.vnode()))
             .await;
         self.host.meters().add("mount_recoveries", 1);
         if !self.recovery.outgrown.borrow().is_empty() {
