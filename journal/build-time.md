@@ -12,6 +12,7 @@ so most of that time was spent on one core, however many the machine had.
 | `ea180212`: whole-program optimisation | 367 s |
 | Cargo's own release profile | 79 s |
 
+A second pair of builds gave 372 s and 79 s. The demonstration then runs for 25 s, so a first `make demo` takes 104 s once its packages are installed.
 Thin link-time optimisation was not tried.
 
 ## The choice
