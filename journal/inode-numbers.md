@@ -22,3 +22,6 @@ The skip is now 2^23 plus a random 2^26, which lasts for 6,500 restarts: nine ye
 **The price** is reasoned. Numbers can be used twice if a shard is restored to before its last 8 million creations, where it took 268 million. Two futures of one shard that each make 10,000 files overlap once in 3,400 restores, where it was once in 215,000.
 Either matters only if another shard is restored to a later time and names such a file.
 A shard that has passed 2^38, as one may have under ea180212, gives its new files numbers above 2^53. They are still unique. Past 2^40 it skips no more.
+
+## What broke
+The old mount had relied on `st_ino` being the node id, wherever it reads `/proc`. One such place was missed, in the guard of a dead node, and three cases of W4 caught it.

@@ -27,6 +27,11 @@ Comparing the three commits showed that fragments, log frames and the database's
 
 ## The tests
 `lab/formats/examples/record` compiles unchanged in all three commits. Each recorded five disks after a clean stop, and five after a power cut amid transactions, with what that program itself said of every name.
-A test checks that the recordings hold each kind of a shard's record; the first ones lacked three kinds.
+A test checks that the recordings hold each kind of a shard's record; the first ones lacked four. Three took a crash amid a save, or a cut at the right moment. Open lists, which are a node's number and an inode's in every format, are still missing: squeezing the disks did not make a manager save one.
+The recordings of 7234451 are from before the recorder had the node that dies early and the cut amid a move of the cleaner's.
 Deflate needed 711 kB for one recording and xz 145 kB, because the five replicas lie further apart than deflate's window. Smaller files then halved that.
 The power is cut after each single write, sync and rename of a conversion.
+
+## On real nodes
+Each old program filled six nodes with 2,000 files, which were then killed (7234451, ea180212) or stopped (d214d2e). Five were started under the new one, and served after 2.4 to 2.8 s. The sixth followed later.
+Every file's bytes, mode, size and time were as before on an early node and on the late one, and `fsck` said "all safe". Each ran once, in a development build. The time for a large database has not been measured.

@@ -146,8 +146,8 @@ fn the_recordings_hold_every_kind_of_record_that_a_shard_had() {
     let latest = String::from_iter(larkfs_shard::record_kinds().iter().map(|&(tag, _)| char::from(tag)));
     for (format, added_later) in [(1, "uUwNWmM"), (3, "NWmM"), (4, "")] {
         let mut missing = BTreeSet::from_iter(latest.chars().filter(|&tag| !added_later.contains(tag)));
-        // Open lists are saved only on crowded disks, and the mark of a moved segment lasts only for moments.
-        missing.retain(|tag| !['w', 'M'].contains(tag));
+        // The recorder has not yet made the disks crowded enough for an open list to be saved.
+        missing.remove(&'w');
         for ending in ["stopped", "cut"] {
             let world = World::new(1);
             for (group, batch) in

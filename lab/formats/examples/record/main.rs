@@ -53,8 +53,12 @@ async fn fill(fs: Client) {
         fs.setxattr(ino, b"user.artist", b"ada", XattrMode::Create).await.unwrap();
         fs.link(ino, Ino::ROOT, size.to_string().as_bytes()).await.unwrap();
     }
+    leave_garbage(&fs, dir).await;
+}
+
+async fn leave_garbage(fs: &Client, dir: Ino) {
     for number in 0..12 {
-        let ino = save(&fs, dir, &format!("cut short {number}"), contents(400 * KIB)).await;
+        let ino = save(fs, dir, &format!("cut short {number}"), contents(400 * KIB)).await;
         for size in [9000, 30_000] {
             fs.setattr(ino, SetAttr { size: Some(size), ..SetAttr::default() }).await.unwrap();
         }
@@ -71,7 +75,7 @@ fn crash_amid_a_save(world: &World, computers: &[Computer], fs: Client) -> Node 
     start(world, &computers[4..]).remove(0)
 }
 
-/// With a file whose every copy is damaged.
+/// With a file whose every copy is damaged, and a node that has died earlier.
 fn stop(world: &World, computers: &[Computer], nodes: &[Node]) {
     let (fs, block) = (nodes[0].client(), [0xd0; 4 * KIB]);
     let doomed = Bytes::from(block.repeat(5));
@@ -86,14 +90,20 @@ fn stop(world: &World, computers: &[Computer], nodes: &[Node]) {
     }
     let fs = nodes[1].client();
     computers[1].run_within(Duration::from_secs(60), async move { drop(read(&fs, ino).await) });
+    // Only on crowded disks do shards record what a dead node had open.
+    let fs = nodes[4].client();
+    computers[4].run(async move { fs.open(find(&fs, Ino::ROOT, "100").await, Access::Read).await.unwrap() });
+    computers.iter().for_each(|it| it.disk().set_capacity(it.disk().used_bytes() + 3000 * KIB as u64));
     world.run_for(Duration::from_secs(60));
-    for (computer, node) in computers.iter().zip(nodes.iter().cloned()) {
+    computers[4].kill();
+    world.run_for(Duration::from_secs(30));
+    for (computer, node) in computers[..4].iter().zip(nodes.iter().cloned()) {
         computer.run(async move { node.stop().await });
         computer.kill();
     }
 }
 
-/// Amid transactions and a large truncation, with a lock held, a deleted file open, and a write unsaved.
+/// Amid transactions, a move of the cleaner's and a large truncation, with a lock held, a deleted file open, and a write unsaved.
 fn cut_power(world: &World, computers: &[Computer], nodes: &[Node]) {
     let courts = [1, 2].map(|at| {
         let (fs, name) = (nodes[at].client(), format!("{UNSETTLED}court-{at}"));
@@ -116,9 +126,14 @@ fn cut_power(world: &World, computers: &[Computer], nodes: &[Node]) {
         let handle = fs.open(locked, Access::Write).await.unwrap();
         let owner = LockOwner { family: LockFamily::Fcntl, id: 1 };
         fs.lock(handle, Lock { owner, range: 0..10, exclusive: true, pid: 7 }, false).await.unwrap();
+        leave_garbage(&fs, make(&fs, Ino::ROOT, &format!("{UNSETTLED}garbage"), new(Kind::Directory)).await)
+            .await;
         (named.stat.attr.ino, handle)
     });
-    world.run_for(Duration::from_secs(60));
+    let moves = |it: &Computer| it.host().meters().read().counters.get("cleaner_segments_compacted").copied();
+    let earlier_moves = Vec::from_iter(computers.iter().map(moves));
+    assert!(world.run_until(Duration::from_secs(600), || Vec::from_iter(computers.iter().map(moves))
+        != earlier_moves));
     for ball in 0..BALLS {
         let (fs, name) = (nodes[ball % NODES].client(), ball.to_string());
         drop(computers[ball % NODES].spawn(async move {
