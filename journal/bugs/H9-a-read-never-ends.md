@@ -51,3 +51,17 @@ A tester had two real nodes rewrite a table of 1,000 KiB while the cleaner ran, 
 All 440 reads did, 145 of them amid pauses, cuts and kills. Only 22 fetches failed, so the new path ran about that often. The longest read took 38 s, and the longest save 5.2 s, both beside the slowest links.
 
 With every copy of a part of such a table damaged, the read gave `EIO` after 3.7 s. With that part's stores paused, it waited and ended 1.5 s after their return, and no save took over 0.6 s. Each ran once. No truncation or punch was tried.
+
+## On the new mount: only `O_DIRECT` needs one version
+The new mount lets an ordinary `read` show parts of two writes that it overlaps, as ext4 does. Its scan therefore asks only for what it has not seen yet (`Versions::Several` in `fs/src/reader.rs`).
+It needs no corrections and no turn, so it holds no save back, and loses nothing at a failover. The case is the open test's: 85,000 extents, a round trip of 300 ms, and a manager that stalls for 3 s of every 7.
+
+| Option | Result |
+|---|---|
+| End a part of the read at each change, fetch it, and begin the next. | Not ended after 140 s. It wastes a window and waits for a fetch each time. |
+| Go on through the ordinary windows, whatever their versions. | Not ended after 140 s. A window has 256 extents, and was taken for four times that. |
+| **Scan without corrections.** | Ended within 96 s. An answer has 2,048 extents. |
+| Let the manager give one long answer. | Not built. It would be 3 MB here, encoded in one step and sent within one call's time limit. |
+| Let the holder of the write token rewrite a fragmented range as one extent. | Not built. It would cure `O_DIRECT` too and let the scans go, but makes a small save read and store a megabyte, and must leave holes as they are. |
+
+`one_that_may_show_several_versions_does` is the test. H9 stays open on the old mount, and on the new one for `O_DIRECT` and for filling the kernel's pages.

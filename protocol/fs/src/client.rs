@@ -21,7 +21,7 @@ use crate::files::{OpenFiles, Reading, User};
 use crate::locks::Locks;
 use crate::metadata::Metadata;
 use crate::readdir::Listings;
-use crate::reader::{PinnedPages, Reader};
+use crate::reader::{PinnedPages, Reader, Versions};
 use crate::session::Session;
 use crate::traffic::Traffic;
 use crate::writer::Writer;
@@ -334,7 +334,12 @@ impl Client {
 
     /// Short only at the end of the file.
     pub async fn read(&self, handle: Handle, offset: u64, len: usize) -> Result<Rope> {
-        self.parts.reader.read(handle, offset, len).await
+        self.parts.reader.read(handle, offset, len, Versions::One).await
+    }
+
+    /// Like [`Client::read`], but a range with hundreds of extents may show parts of several versions.
+    pub async fn read_in_parts(&self, handle: Handle, offset: u64, len: usize) -> Result<Rope> {
+        self.parts.reader.read(handle, offset, len, Versions::Several).await
     }
 
     pub async fn seek(&self, handle: Handle, offset: u64, to: Seek) -> Result<u64> {

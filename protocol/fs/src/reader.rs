@@ -52,6 +52,14 @@ enum Destination {
     PageCache,
 }
 
+/// What a read may show of a file that changes between two windows of its extent map.
+#[derive(Clone, Copy, PartialEq)]
+pub(crate) enum Versions {
+    /// Its scan may hold writers back, and begins again under each new manager.
+    One,
+    Several,
+}
+
 /// When the bytes that a scan finds are fetched.
 #[derive(Clone, Copy, PartialEq)]
 enum Fetching {
@@ -96,11 +104,11 @@ impl Reader {
         }
     }
 
-    pub async fn read(&self, handle: Handle, offset: u64, len: usize) -> Result<Rope> {
+    pub async fn read(&self, handle: Handle, offset: u64, len: usize, versions: Versions) -> Result<Rope> {
         let opened = self.files.opened(handle)?;
         self.check_snapshot(&opened).await?;
         self.place_appends(opened.file(), offset.saturating_add(len as u64)).await?;
-        self.read_as(Destination::Caller, &opened, offset, len).await
+        self.read_as(Destination::Caller, &opened, offset, len, versions).await
     }
 
     pub async fn seek(&self, handle: Handle, offset: u64, to: Seek) -> Result<u64> {
@@ -184,6 +192,7 @@ impl Reader {
         opened: &OpenFile,
         offset: u64,
         len: usize,
+        versions: Versions,
     ) -> Result<Rope> {
         let file = opened.file();
         let range = offset..offset.saturating_add(len as u64);
@@ -196,11 +205,11 @@ impl Reader {
             let plan = match destination {
                 // Unlike other writes, an append would show twice if it were painted over its own commit.
                 Destination::PageCache if !self.has_appends(file) => {
-                    self.plan(file, range.clone(), fetching).await?
+                    self.plan(file, range.clone(), versions, fetching).await?
                 }
                 _ => {
                     let _no_commit = file.hold_commits().await;
-                    self.plan(file, range.clone(), fetching).await?
+                    self.plan(file, range.clone(), versions, fetching).await?
                 }
             };
             if destination == Destination::Caller && file.awaits_verdict() {
@@ -253,10 +262,16 @@ impl Reader {
         Ok(view.extents.iter().any(|it| matches!(it.data, Data::Stored(span) if span.segment == segment)))
     }
 
-    async fn plan(&self, file: &File, range: Range<u64>, fetching: Fetching) -> Result<Plan> {
+    async fn plan(
+        &self,
+        file: &File,
+        range: Range<u64>,
+        versions: Versions,
+        fetching: Fetching,
+    ) -> Result<Plan> {
         loop {
             let commits = file.commits.get();
-            let plan = self.plan_committed(file.ino, range.clone(), fetching).await?;
+            let plan = self.plan_committed(file.ino, range.clone(), versions, fetching).await?;
             // Otherwise writes may have left the buffer for a version that is later than the plan's.
             if file.commits.get() == commits {
                 return Ok(self.paint_buffer(file, plan, &range));
@@ -275,7 +290,13 @@ impl Reader {
     }
 
     /// One version of the range, from the windows of the extent map that cover it.
-    async fn plan_committed(&self, ino: Ino, range: Range<u64>, fetching: Fetching) -> Result<Plan> {
+    async fn plan_committed(
+        &self,
+        ino: Ino,
+        range: Range<u64>,
+        versions: Versions,
+        fetching: Fetching,
+    ) -> Result<Plan> {
         let mut view = self.metadata.inode(ino, Some(range.start)).await?;
         let version = view.attr.version;
         let (mut plan, mut at) = (Plan::new(range.clone(), view.attr.size), range.start);
@@ -294,7 +315,7 @@ impl Reader {
                 let (place, reader) = (self.scans.take(1).await, self.clone());
                 let scan = async move {
                     let _place = place;
-                    reader.plan_by_scan(ino, range, fetching).await
+                    reader.plan_by_scan(ino, range, versions, fetching).await
                 };
                 return self.session.run_detached(scan).await;
             }
@@ -303,12 +324,20 @@ impl Reader {
 
     /// For a file that changes between one window and the next. Starting again might never end, so each answer of a
     /// scan corrects what the earlier ones said.
-    async fn plan_by_scan(&self, ino: Ino, range: Range<u64>, fetching: Fetching) -> Result<Plan> {
+    async fn plan_by_scan(
+        &self,
+        ino: Ino,
+        range: Range<u64>,
+        versions: Versions,
+        fetching: Fetching,
+    ) -> Result<Plan> {
         self.session.host().meters().add("client_scans", 1);
         let (mut plan, mut known_to, mut since) = (Plan::new(range.clone(), u64::MAX), range.start, None);
-        let mut failures = 0;
+        let (mut failures, mut least_size) = (0, u64::MAX);
         loop {
-            let query = Query::Scan { ino, range: range.clone(), known_to, since };
+            let corrected_from =
+                if versions == Versions::One { range.start } else { known_to.max(range.start) };
+            let query = Query::Scan { ino, range: corrected_from..range.end, known_to, since };
             let Found::Scan(scan) = self.session.ask(query).await.outcome? else {
                 return Err(Refusal::Invalid.into());
             };
@@ -328,8 +357,16 @@ impl Reader {
             {
                 (known_to, failures) = (known_to.min(at), failures + 1);
             }
+            // What lay past the end of one version must not read as a hole in another.
+            least_size = least_size.min(scan.file_size);
             if known_to >= range.end {
-                plan.set_file_size(&range, scan.file_size);
+                plan.set_file_size(
+                    &range,
+                    if versions == Versions::One { scan.file_size } else { least_size },
+                );
+                if plan.range.end < range.end {
+                    plan.paint(plan.range.end..range.end, Paint::Hole);
+                }
                 return Ok(plan);
             }
         }

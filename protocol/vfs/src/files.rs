@@ -216,8 +216,12 @@ impl Vfs {
         into: ReadInto,
     ) -> Result<Rope> {
         match into {
-            ReadInto::Buffer => {
-                let bytes = self.client.read(self.handle_after_stores(vnode, fh).await, offset, len).await?;
+            ReadInto::Buffer | ReadInto::BufferAtOnce => {
+                let handle = self.handle_after_stores(vnode, fh).await;
+                let bytes = match into {
+                    ReadInto::Buffer => self.client.read_in_parts(handle, offset, len).await?,
+                    _ => self.client.read(handle, offset, len).await?,
+                };
                 self.check_readable(fh.handle()).map(|()| bytes)
             }
             ReadInto::Pages => self.fill(origin.thread, vnode, fh.handle(), offset, len).await,

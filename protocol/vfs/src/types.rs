@@ -141,4 +141,6 @@ pub enum ReadInto {
     Pages,
     /// Direct I/O, which `FUSE_READ_LOCKOWNER` marks.
     Buffer,
+    /// The same, where the program has asked for it with `O_DIRECT`, and is promised one version.
+    BufferAtOnce,
 }

@@ -33,8 +33,13 @@ impl Calls {
     }
 
     pub(super) async fn read(&self, origin: Origin, mut request: Request) -> Result<Reply> {
-        let into = if request.is_fill() { ReadInto::Pages } else { ReadInto::Buffer };
-        let ReadIn { fh, offset, size, .. } = request.record()?;
+        let is_fill = request.is_fill();
+        let ReadIn { fh, offset, size, flags, .. } = request.record()?;
+        let into = match flags as i32 & libc::O_DIRECT {
+            _ if is_fill => ReadInto::Pages,
+            0 => ReadInto::Buffer,
+            _ => ReadInto::BufferAtOnce,
+        };
         Ok(Reply::data(self.vfs.read(origin, request.vnode(), Fh(fh), offset, size as usize, into).await?))
     }
 

@@ -159,7 +159,7 @@ records! {
     OpenIn { flags: u32 }
     OpenOut { fh: u64, open_flags: u32, padding: u32 }
     HandleIn { fh: u64 }
-    ReadIn { fh: u64, offset: u64, size: u32, read_flags: u32, lock_owner: u64 }
+    ReadIn { fh: u64, offset: u64, size: u32, read_flags: u32, lock_owner: u64, flags: u32, padding: u32 }
     WriteIn { fh: u64, offset: u64, size: u32, write_flags: u32, lock_owner: u64, flags: u32, padding: u32 }
     FlushIn { fh: u64, unused: u64, lock_owner: u64 }
     FallocateIn { fh: u64, offset: u64, length: u64, mode: u32, padding: u32 }

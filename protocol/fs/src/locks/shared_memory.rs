@@ -16,6 +16,7 @@ use larkfs_meta::{Lock, Refusal};
 
 use super::Locks;
 use crate::files::{File, OpenFile, SQLITE_PRESENCE_BYTE, Sharer, is_of_presence};
+use crate::reader::Versions;
 use crate::{Handle, Result};
 
 /// SQLite's `-shm` file has this many bytes while its first user sets it up, and then grows by whole blocks.
@@ -63,7 +64,7 @@ impl Locks {
             let unit = if found.is_some() { SQLITE_INDEX_PAGE_BYTES } else { SQLITE_INDEX_BLOCK_BYTES };
             size == SQLITE_NEW_INDEX_BYTES || size > 0 && size.is_multiple_of(unit)
         } else {
-            self.reader.read(handle, 0, 4).await?.to_bytes() == LMDB_MAGIC.to_ne_bytes()[..]
+            self.reader.read(handle, 0, 4, Versions::One).await?.to_bytes() == LMDB_MAGIC.to_ne_bytes()[..]
         };
         if !is_shared_memory {
             return Ok(());

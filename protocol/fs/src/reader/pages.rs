@@ -6,7 +6,7 @@
 use larkfs_base::{Ino, Rope};
 use larkfs_cache::Location;
 
-use super::{Destination, Fetching, Plan, Reader};
+use super::{Destination, Fetching, Plan, Reader, Versions};
 use crate::{Error, Handle, Result};
 
 /// A file as it once was. It can be read until the cleaner removes its segments.
@@ -23,7 +23,10 @@ impl PinnedPages {
 impl Reader {
     pub async fn pin_pages(&self, ino: Ino) -> Result<PinnedPages> {
         let open = self.files.count_open(ino);
-        Ok(PinnedPages(self.clone(), self.plan(&open.file, 0..u64::MAX, Fetching::Afterwards).await?))
+        Ok(PinnedPages(
+            self.clone(),
+            self.plan(&open.file, 0..u64::MAX, Versions::One, Fetching::Afterwards).await?,
+        ))
     }
 
     pub async fn fill_pages(&self, handle: Handle, offset: u64, len: usize) -> Result<Rope> {
@@ -41,7 +44,7 @@ impl Reader {
         let opened = self.files.opened(handle)?;
         loop {
             let lease = self.session.wait_for_lease().await.id;
-            let bytes = self.read_as(Destination::PageCache, &opened, offset, len).await?;
+            let bytes = self.read_as(Destination::PageCache, &opened, offset, len, Versions::One).await?;
             if self.session.sync_lease().is_some_and(|it| it.id == lease) {
                 return Ok(bytes);
             }

@@ -210,6 +210,15 @@ fn a_read_ends_while_the_cleaner_keeps_moving_a_table_that_is_rewritten() {
 #[larkfs_bugs::race(H9, "the read has not ended")]
 #[test]
 fn a_slow_read_of_a_busy_file_ends_although_its_manager_keeps_changing() {
+    read_slowly_amid_failovers(false);
+}
+
+#[test]
+fn one_that_may_show_several_versions_does() {
+    read_slowly_amid_failovers(true);
+}
+
+fn read_slowly_amid_failovers(is_in_parts: bool) {
     let (world, ws) = cluster(8, 7);
     let ino = ws[0].save(Ino::ROOT, "table", vec![0; FILE_BYTES].into());
     let replicas = ws[0].node.view().map().shard(ino.shard()).unwrap().replicas.clone();
@@ -233,7 +242,12 @@ fn a_slow_read_of_a_busy_file_ends_although_its_manager_keeps_changing() {
     });
     let (reading, fs) = (reader.open(ino, Access::Read), reader.node.fs());
     reader.computer.set_link_delay(Duration::from_millis(150));
-    let read = reader.computer.spawn(async move { fs.read(reading, 0, 1 << 20).await.unwrap().len() });
+    let read = reader.computer.spawn(async move {
+        match is_in_parts {
+            true => fs.read_in_parts(reading, 0, 1 << 20).await.unwrap(),
+            false => fs.read(reading, 0, 1 << 20).await.unwrap(),
+        }
+    });
     let queries = || Vec::from_iter(ws.iter().map(|it| it.count("manager_queries")));
     let has_ended = (0..20).any(|_| {
         let before = queries();
@@ -246,4 +260,40 @@ fn a_slow_read_of_a_busy_file_ends_although_its_manager_keeps_changing() {
         read.is_ready()
     });
     assert!(has_ended, "the read has not ended");
+    let expected = Vec::from_iter([&b"12345678"[..], &[0; 16]].concat().into_iter().cycle().take(FILE_BYTES));
+    assert!(read.take().unwrap().to_bytes() == expected);
+}
+
+#[test]
+fn a_read_of_several_versions_ends_where_its_file_is_cut_short_meanwhile() {
+    let (world, ws) = cluster(9, 7);
+    let ino = ws[0].save(Ino::ROOT, "table", vec![1; FILE_BYTES].into());
+    let replicas = ws[0].node.view().map().shard(ino.shard()).unwrap().replicas.clone();
+    let reader = ws[1..].iter().find(|it| !replicas.contains(&it.node.view().replica())).unwrap();
+    let writing = ws[0].open(ino, Access::Write);
+    let put = |at: u64, bytes: Vec<u8>| {
+        ws[0].run(async move |fs| fs.put(writing, Place::At(at), bytes.into()).await.unwrap())
+    };
+    let save = || ws[0].run(async move |fs| fs.fsync(writing).await.unwrap());
+    (0..FILE_BYTES as u64).step_by(100).for_each(|at| put(at, vec![2]));
+    save();
+    let (fs, host) = (ws[0].node.fs(), ws[0].computer.host());
+    let _writer = ws[0].computer.spawn(async move {
+        loop {
+            fs.put(writing, Place::At(0), vec![2].into()).await.unwrap();
+            fs.fsync(writing).await.unwrap();
+            host.sleep(Duration::from_millis(20)).await;
+        }
+    });
+    let (reading, fs) = (reader.open(ino, Access::Read), reader.node.fs());
+    reader.computer.set_link_delay(Duration::from_millis(50));
+    let read =
+        reader.computer.spawn(async move { fs.read_in_parts(reading, 0, 1 << 20).await.unwrap().to_bytes() });
+    assert!(world.run_until(Duration::from_secs(5), || reader.count("client_scans") > 0), "it met no change");
+    world.run_for(Duration::from_millis(300));
+    ws[0].run(async move |fs| {
+        fs.setattr(ino, larkfs_fs::SetAttr { size: Some(50), ..Default::default() }).await.unwrap()
+    });
+    assert!(world.run_until(Duration::from_secs(30), || read.is_ready()));
+    assert_eq!(read.take().unwrap(), [&[2][..], &[1; 49]].concat());
 }
