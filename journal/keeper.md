@@ -126,6 +126,8 @@ A stopped node's mount point read as an empty directory, and `rsync --delete` be
 Where no keeper is left, the new mount goes on top of the dead one, and at most one stays beneath.
 
 ## What is left
+- **Sharing the node's memory with the errands can deadlock the node, with no fault.** `caches::has_page` maps a file to call `mincore`. Its `munmap` waits for that file's write-backs while it holds the lock of the
+  address space, which the node's reader then needs. `lab/bugs/run saves_beside_endless_stores` shows it. That call needs a process with its own memory, as the design had said.
 - **One more `copy_file_range` has returned 0 at an old end** under stress, 2 s after its node's pause ended and 1 s after another node was killed (seed 1474919906). The cause is unknown. The bar
   now also waits until the managers have the node down for each open file's size, but nothing shows that this was it.
 - **Sleep.** `before-sleep` is a lapse. A program that then waits for a page cannot be frozen, so by the kernel's source a machine that is busy on larkfs will refuse to sleep. No real sleep was tried.
