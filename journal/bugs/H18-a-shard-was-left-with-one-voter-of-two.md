@@ -47,6 +47,8 @@ An even number is still only promoted, since there the larger plain group has mo
 A replacement can end in three ways, because the map may change meanwhile: without the old voter, without the successor, or with both. The Raft library knows only the first.
 So the library's configuration is now derived from the members after every change, and it acts only on the last of the steps that this takes. Probation and going on with a minority count by the same `has_majority`.
 
+At first no replacement ever ended. In a joint configuration, the library silently turns any proposed change into an empty entry, unless it looks like its own way out. The leader proposed the removal again without end.
+
 Tests: `nor_does_a_successors_if_the_voter_that_it_replaces_never_returns` has lost its mark. `five_voters_outlive_a_successor_and_one_other_at_any_step_though_the_one_replaced_never_returns` and
 `a_voter_and_its_successor_never_commit_on_opposite_sides_of_a_cut` are new. Planted bug: `successors-vote-singly`. A move takes as many entries as before. `Members` has a new field, and `Change` a new variant.
 

@@ -55,6 +55,9 @@ Eras share no versions, so for the second form the clocks of two chairs say whic
 
 The two tests that were expected to fail now pass, and also check every file. `a_later_backup_with_the_very_same_map_never_votes` is new. Planted bug: `copies-need-know-no-reign`.
 
+**A bug in that rule.** At first a drained disk had to know its reign too. In `sim --sick --seed 400058256`, one lost power between its lease and the saving of the map, and set its sound metadata aside.
+Now only a copy must. Test: `a_drained_disk_that_lost_power_before_it_had_saved_the_map_is_not_taken_for_old`. By the code, copies that lose power in that moment of their first start still set theirs aside, and may then need `accept-loss`.
+
 ## What is left
 The third form remains for a later *snapshot*, which does not show that it is a copy. The last row above is the cure that was considered.
 

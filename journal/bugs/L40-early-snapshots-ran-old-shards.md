@@ -47,6 +47,7 @@ A reign that is older than the 256 which a map remembers is heard, and only the 
 
 Tests: `a_node_that_is_not_the_chair_takes_no_word_from_a_council_of_early_snapshots_and_stops_it` and `a_replica_is_dropped_only_once_its_own_node_has_been_told_that_it_is_not_wanted`. Planted bug: `forks-are-heard`.
 Each message is 7 to 14 bytes longer. One whose reign is not the receiver's own costs a binary search.
+The fuzzer reads envelopes by itself, and at first missed the new field, and the epoch of snapshots too. So it mangled the Raft messages that it should spare, and 2 seeds of 40 panicked on the records that this made.
 
 ## What is left
 If the two cannot reach the others for 12 s, they form a council, and give old answers until they can. Nothing tells that from a power cut, so it is part of [L18](L18-the-council-is-gone.md).

@@ -13,9 +13,9 @@ use std::net::SocketAddr;
 use std::rc::Rc;
 use std::time::Duration;
 
-use larkfs_base::{Bytes, ClusterId, Ino, NodeId, codec};
+use larkfs_base::{Bytes, ClusterId, Epoch, Ino, NodeId, codec};
 use larkfs_host::Message;
-use larkfs_host::rpc::{Life, Method, Service};
+use larkfs_host::rpc::{Life, Method, ReignId, Service};
 use larkfs_world::mangle;
 
 use crate::nemesis::Nemesis;
@@ -114,7 +114,7 @@ impl Fuzzer {
 }
 
 /// The envelope of a message, up to its kind.
-type Addressing = (ClusterId, NodeId, NodeId, Option<Life>, u8);
+type Addressing = (ClusterId, NodeId, NodeId, Option<Life>, Option<ReignId>, Epoch, u8);
 
 fn addressing_bytes(message: &Message) -> Option<usize> {
     let ((.., kind), mut rest) = codec::decode_prefix::<Addressing>(&message.head).ok()?;

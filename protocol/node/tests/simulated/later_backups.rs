@@ -274,3 +274,21 @@ fn a_later_backup_with_the_very_same_map_never_votes() {
         assert_eq!(assert_recovered(&mut project), [].into(), "in seed {seed}");
     }
 }
+
+/// Found by the simulator. A node saves the map some time after it has got its lease.
+#[test]
+fn a_drained_disk_that_lost_power_before_it_had_saved_the_map_is_not_taken_for_old() {
+    let studio = &Studio::up(0, 6);
+    drain_and_stop(studio, 5);
+    let map_file = || studio.computers[5].disk().mount().open("map").unwrap();
+    let mut old_map = vec![0; map_file().size().unwrap() as usize];
+    map_file().read_at(0, &mut old_map).unwrap();
+    start(studio, 5);
+    while_stopped(studio, 6, drop);
+    studio.lose_power(5);
+    studio.computers[5].disk().mount().remove("map").unwrap();
+    map_file().write_at(0, &[&old_map]).unwrap();
+    start(studio, 5);
+    studio.node(5);
+    assert_eq!(studio.count("council_disks_erased"), 0);
+}

@@ -1,0 +1,27 @@
+# Seeds that made no progress: slow or stuck?
+
+At ea180212, 19 of 4,200 new seeds failed for lack of progress. Fourteen had `--stragglers 8000`, and five had cramped disks.
+
+## Late messages
+That option holds up one message in 500 for up to 8 s, and all behind it on its connection. So a connection that carries 125 messages a second is held up about all the time.
+
+| Symptom | Finding |
+|---|---|
+| Nodes never start after a power cut (281670564) | **Stuck.** A replica on probation gave up each question after 2 s, and asked again. The questions of all groups kept the connections slower than that. |
+| The audit with two nodes down never ends (281670995), or replicas never catch up (281670942) | **Slow.** In their last 100 s, both logged hundreds of changes of members, and about a hundred elections. |
+
+The limit now doubles after each round that has brought no floor for lack of time, up to 32 s (`replica/group/sounding.rs`). A long limit from the start would let one sick peer hold up every round.
+Test: `a_group_starts_after_a_power_cut_although_every_answer_takes_seconds`, which fails without it.
+
+With that, the 60 seeds from 281670900 pass, and 4 of the 300 from 410000000 fail. All four are in one stage: three disks were wiped, the loss was accepted, and all 64 shards must get new replicas within 120 s.
+On a later build with a longer limit, 410000041 and 410000221 were healthy after 162 and 124 s. Of 410000154 and 410000173, one passed there and one still failed, and neither was traced to its end.
+
+In that kind of run, 73% of all messages are the replicas' mail. Shards could take their steps on the shared heartbeat, and so share their messages. That was not tried:
+it would add up to 100 ms to each step of every real move, and on a real link the messages of one burst already share their packets.
+
+## Cramped disks
+| Seed | Finding |
+|---|---|
+| `--nodes 4` 281667559 | **It waits for room.** A save had been confirmed without one mirror of 1 MiB, and users then filled all four disks of 8 MiB to 96%. Status says `full`. That is [B4](bugs/B4-repair-never-ended.md). |
+| `--heavy` 281670236 | **It waits for room.** The disks are 109% full, and a move that only evens out the load has no room for its snapshot. No replica is reported as lacking. It still fails with the [new rule](waiting-for-room.md). The council could take such a move back, which was not tried. |
+| `--lone-fault 8` 281668953 | **Slow.** A save took 5.2 s. That is [B5](bugs/B5-long-saves-on-full-disks.md). With the new rule, 400051493 still has such a save, as one seed of 700. |
