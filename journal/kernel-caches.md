@@ -15,7 +15,7 @@ caller next runs, and mappings and `sendfile` never ask. The old mount's rules f
 
 ## A model of Linux
 `lab/kernel` has inodes with versions and timeouts, names, pages, and Linux's locks in Linux's order, in 1,900 lines. One step in 16 is preempted, for up to 40 ms. A seed makes 60 changes
-against six readers in 0.3 s. The rules had been written from two prototypes that passed 33 million real calls. Their first run under the model failed, and so did each of the next five.
+against six readers in 0.3 s. The rules had been written from two prototypes that passed 33 million real calls. They failed at once under the model. The last two rows are from tests that were written after real nodes had shown the fault.
 
 | What it found | Seeds | Cure |
 |---|---|---|
@@ -26,6 +26,8 @@ against six readers in 0.3 s. The rules had been written from two prototypes tha
 | A padded fill overtook the answer to a truncation on the same machine. | 2 of 80 | Look at the kernel's size first. |
 | A `SETATTR` answer that was taken in 20 ms late lowered the size again, and cleared the last page. | 1 of 400 | Wait until its caller has let go of the inode's lock, and lend it priority. |
 | A sweep went round a write's last page, although a fill had it, which then stayed. | 2 of 150 | Try to drop such a page first. |
+| Appends here and truncations elsewhere failed loads. A write went ahead while the size was being lowered, and the kernel would have cleared it. | 24 of 24 | Lower the size between two writes, under the inode's lock. |
+| A directory's `rename` had two winners, if another thread found it under its new name between the two lookups. | 2 of 100 | Go by what the renaming thread itself has found. |
 
 The real stress met the first and, by its signs, the fourth, in the same half hour. It gave a count; the model gave a trace.
 
@@ -33,6 +35,7 @@ The real stress met the first and, by its signs, the fourth, in the same half ho
 - A stream of writes voids every `GETATTR`, so new rights never arrived. They now also come by an empty `fchownat`, which waits its turn at the lock.
 - Linux only *tries* the locks when a lookup moves a directory. The old mount holds back other callers until the locks are free, and reads their stacks to know whom it may hold. Now the node repeats the `rename`
   on its own mount, and answers that itself. That waits its turn, and took 25 lines.
+- A notice that raises a size can come late, after a write has raised it and a truncation has lowered it. That is inferred: waiting for the notice, and one more check in a fill, took `append_races_truncation.py` from 2 bad copies in a run to none, in one run.
 - A restarted node can have a lease before it has a map. It took the cluster for unfounded, and showed an empty tree. Only a mount that outlives its node is asked that early.
 
 ## A directory's times
@@ -44,7 +47,28 @@ They lagged by up to 750 ms in a busy directory ([why](directory-times.md)), so 
 | With no token, ask the manager at each `GETATTR`. | Two more round trips for each create, and one for each walk. Not built. |
 | **Ask only if the caller is in a `stat`,** by one look at its `syscall` in `/proc`. A node that asks 16 times in a burst gets the token. | Built. A hundred opens through a busy directory ask nothing, and a hundred `stat`s ask under 20 times. |
 
+## Speed
+These are rough. The build was unoptimised (`opt-level = 1`), all nodes and the program shared four cores, and the host's load was 150 to 560. The local disk's own times varied by a factor of three.
+
+`scripts/bench-peers lab/rig/rig larkfs moosefs --nodes 5 --link 10gbit`, with `--calls` (one run each) or `--programs` (three runs, and one of MooseFS):
+
+| | Target | New mount | MooseFS |
+|---|---|---|---|
+| Cold reads in 8 KiB calls; through a mapping, MB/s | 1,000 | **449; 530** | 396; 381 |
+| Warm reads, likewise | | 1,278; 1,304 | 1,127; 1,198 |
+| A warm texture cache, over a local disk's time | 1.2 | 0.9, **1.4**, 1.2 | 1.1 |
+| A warm USD scene of 300 layers, likewise | 1.2 | **2.0, 1.4**, 0.9 | 1.6 |
+| Python's imports, warm, likewise | 1.2 | **2.0**, 1.0, **3.0** | 1.3 |
+| A deep `stat` from Python, µs | 5 | 2.6, 3.2, 1.9 | 77 |
+
+At the plain peak, with 12 nodes at 200 Mbit/s and in turn, the slowest 32 MB pack took 1.85, 1.85 and 1.83 s, against 1.87, 1.94 and 1.80 s on the old mount. The links are the limit there.
+
+By the code, a small file's second use still costs four requests that its program waits for: `LOOKUP`, `GETATTR`, `OPEN` and `FLUSH`. That is the likely gap for imports and layers.
+`FOPEN_NOFLUSH` would save one, but a `close` would then leave `fcntl` locks held. Lending a name at its first use would save another, and was not tried.
+
 ## What is left
+- **A copy can still get zeroes** if a file is appended to here and truncated elsewhere just as its node stops (`zeroes_at_a_stop.py`). The cause is not known.
+- **A thread that truncates, and then gets no core,** can clear the last page after another machine has appended to it (W25, `starved_truncation.py`, one round in four). The node waits for it only 250 ms once the size has fallen.
 - **Padding rests on time when eviction fails,** which it does if the last page is mapped or in a pipe. The node then lends priority to the file's last 64 readers, and waits 100 ms. A reader that it has never
   seen, and that loses its core within a few instructions for that long, can still get zeroes (W15). Each such growth costs its writer the 100 ms. Migrating the page with `mbind` would tell a mapping from a reader; it was not built.
 - **A fill can be refused** with `EINTR`, or `SIGBUS`, if a write here extends a file that another machine has just cut, while a reader has that page locked (W10). The writer stops all changes of size, and waits for the page.
