@@ -1196,3 +1196,7 @@ Verdict: sound. Each needs the option or its code. The drills and the differenti
   | `lapses.py`, `stress.py` | On an absent node, a load past the old end may give `SIGBUS`, and a held `copy_file_range` one `EPERM`. `stress.py` also goes on after a short copy, and reopens a file whose writes a crash has lost. | **Looser:** a wait has become an error |
   | `appends.py` | AIO may get the `EAGAIN` that io_uring could, when another machine has just moved the end. `RWF_NOAPPEND` through io_uring must work. | **Looser**, and stricter |
   | `a_reply_that_is_written_after_the_lease_has_ended_is_not_kept`, `many_files.py`, `fill_during_a_stop.py` | They find their moment, or the keeper, by other signs. | Same rule |
+- Later changes, each checked by somebody who did not write it. `half_a_frame.py` (change 5), `live_stores_beside_one_that_exits` (change 2) and the `touch` in `morning_after.py` are sound.
+  `users_store_on_a_full_cluster.py` replaces five cases of L30 on the new mount. That is change 3, and looser: a daemon of the same user now gets `SIGBUS`.
+  `what_cannot_be_done` has lost its line about `O_TMPFILE`, which `handovers.py` tests on the new mount. So the old mount's refusal is no longer tested.
+  The shard's test of held bytes now also counts a file that was restored while an orphan. That was judged from its description alone: its counts stay exact.

@@ -146,7 +146,7 @@ def node_is_killed(cluster, a, b, c):
     storer.go(), cluster.processes[0].wait(), cluster.start(0), cluster.wait(lambda: cluster.is_mounted(0))
     # The new mount waits for the next node.
     found = found or common.IS_NEW_MOUNT and program.answer()
-    return found != repr("an error"), f"the copy gave {found}"
+    return found not in [repr("an error"), *[repr(NEW)] * common.IS_NEW_MOUNT], f"the copy gave {found}"
 
 
 def fatal_signals(cluster, a, b, c):
