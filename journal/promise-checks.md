@@ -3,6 +3,26 @@
 [lab/outside](../lab/outside/README.md) records what clients send and get back while real nodes fail under load, and judges the record against [a fixed list of promises](../docs/promise-list.md).
 It allows none of the documents' exceptions. Whoever runs it has written none of the code that it checks. Add a section for each check, the newest first.
 
+## The tenth check: c158f1a4, on both mounts
+A short check, with a development build on five or six nodes, at a load of 400 to 560. A snapshot was scheduled each minute.
+
+| Mount | Runs | Calls | Faults | Violations | Longest wait after one fault |
+|---|---|---|---|---|---|
+| Default | `storm crash`, `storm pause`, `squall away` | 94,000 | 15 | None | 2.5 s |
+| New | `storm pause`, `squall away`, `gale mix` | 261,000 | 16 | 93 old answers of `getcwd` and 9 refusals of `fchmod`, during faults. Four mixed or short reads amid their own node's writes. Its contract allows those. | 2.2 s |
+
+| Id | Verdict |
+|---|---|
+| U1 to U5, U7, U10, and the rows about saves, names and locks that those runs ask | Held in these records. On the new mount, [forced cases and the stress](new-mount-gate.md) **break U2, U8 and U10**. |
+| U8, D31, D33 | **Broken: W4, W13.** At ecaf3f67, `gale mix` on the default mount gave 57 old paths and 11 refusals on dead nodes. |
+| U9 | Held, lightly: `seasons.py` put back an old disk and wiped another. |
+| U6, U11, U12, and the rows about operators, sickness, full disks and security | Not checked. Nor were `aimed.py`, `churn.py` and `spot.py` run. |
+
+Four earlier runs on the new mount, at 4919d1fd to 39b7c9fb, found that half of an append could be saved and read elsewhere. `squall` no longer shows that. `hail` did too, and was not run again.
+
+**`seasons.py`** took three trees through the upgrade from ea180212, after a crash of all nodes, with one node behind and one away. Every name, byte and attribute was right. It found two bugs in history, which were fixed:
+the run after an interrupted backup ended with the old snapshot, and a restore split hard links. **With seed 3, a restore still splits one pair of links.** No run has got past that, to its last look with two nodes down.
+
 ## The ninth check: c790591
 It ran all the tools of `lab/outside` with a release build, on Linux 7.3. 20 recorded runs on 5 to 14 nodes made 1.3 million calls under 118 faults. `aimed.py` made over 180 more faults, and `churn.py` 9,300 operations.
 Three to five clusters ran at once, on four cores of a host with a load of 70 to 950. Seeds were 90001 to 90107. `storm rollback` (90006) gave 860 violations, as it must.

@@ -1,0 +1,101 @@
+# The new mount's gate
+
+The new mount may replace the old once it passes the tests below. **It does not yet**, so the old one stays the default.
+`make test-new-mount` runs them, with the failing cases and scenarios marked or left out. The stress, and the cases that raise an exception, still fail it. That target has not been run as a whole: its parts were, apart from `operations`, `cluster`, `bad_input`, `bench` and `loopback`.
+All runs were on Linux 7.3 with a development build, on 32 cores at a load of 100 to 560. So a hang can be slowness, and leases also lapsed by themselves. Fixes after c158f1a4 were not tried.
+
+| Test | Commit | Result |
+|---|---|---|
+| `larkfs-lab check`, 11 kinds of fault, 115,000 calls | 13f9389c | Three reports: a read cut short by its own node's write, and two `EIO`s just after a crash. They were put down to the contract and the rules were changed, but it was not run again. Faults of disks were not tried. |
+| [The outside check](promise-checks.md) | c158f1a4 | No loss, and nothing wrong beyond the contract. |
+| The differential test, seeds 7100 to 7115 | acef6263 | 15 pass. In 7108, a run with pauses, `copy_file_range` gives `EPERM`. |
+| pjdfstest, fsx, fio and dbench, while other nodes are killed and paused | c158f1a4 | Pass. |
+| SQLite and LMDB | c158f1a4 | **Fails.** After a fault LMDB commits no more, in four runs of four. Once, every open was seen to give `ENOLCK`. The other three scenarios passed at e66d1bed. |
+| `contract.py`, `restarts.py`, `keeper.py` | e66d1bed | All 25 pass. |
+| `handovers.py` on Linux 6.1 and 6.12 | 13f9389c | Pass, but for `syncfs`. On 6.12 the last two scenarios were not reached. The old mount fails there: a job's output of 2 MiB had 128 KiB. |
+| Stress, 37 rounds of a minute on two clusters, 3.6 million looks | acef6263 | **Fails.** 28 rounds were clean. It was stopped short of the hour. |
+| The 386 cases that were `fixed` at ea180212 | c158f1a4 | **36 fail.** 296 pass, 23 fall under the contract, and 31 tested only machinery that has gone. Of the passes, 35 are from earlier commits. |
+
+## What stands in the way
+Run a case with `LARKFS_NEW_MOUNT=true lab/bugs/run WORD`, and a scenario with `LARKFS_NEW_MOUNT=true SCENARIO=NAME cargo test --workspace --test scenarios`.
+
+| Harm | Test | What happens |
+|---|---|---|
+| The node stops | `saves_beside_endless_stores` | With no fault. An errand's `munmap` waits for write-backs while it holds the lock of the memory that it shares with the node. That call needs a process with its own memory. |
+| Loss | `stores_into_new_holes`, `fill_behind_a_lengthening`, `local_read_into_mapping` | With no fault, stores into a new hole are lost (260 of 339), saved bytes become zeroes, and a direct read into a mapping is lost. |
+| Loss | `exits_as_its_lease_lapses`, `exits_side_by_side`, `exits_with_many_pages`, `registered_files` | An exit does not wait for the save. The middle two passed at 2b7c9fa6. |
+| Loss | `fsync_killed_after_making_way` | A killed program's write is missing, and `fsync` does not say so. |
+| Wrong bytes | `append_races_truncation`, `zeroes_at_a_stop`, `starved_truncation` | Copies give zeroes amid truncations. |
+| Wrong bytes | `amid_ftruncate_on_both`, `never_found`, `lmdb_reader_after_pause` | A mapping is stale with no fault, or a snapshot shows new rows. |
+| Wrong end | The stress | Rarely, `sendfile` and `copy_file_range` give 0 inside the file, mostly when another node dies just after this one's pause. One `read` was short amid truncations. |
+| Wrong answer | `position_after_an_append_during_a_pause` and its like, `so_do_appends_that_the_node_could_not_foresee`, `getcwd_amid_moves`, `killed_resize`, `a_file_gets_the_time_of_its_last_write`, `a_write_goes_where_its_flags_say_or_nowhere_after_a_resize` | An old position, path, size or time. `RWF_NOAPPEND` appends. |
+| Rights | `create_race`, `ring_fallocate_beside_threads` | A root without capabilities gets in. A setuid bit is cleared. |
+| Hang | `killed_waiters`, `punch_behind_waiting_fills`, `punch_beside_readers`, `databases_keep_their_commits`, `a_name_that_all_nodes_move_back_and_forth_is_moved_by_one_at_a_time` | The last used to give two winners, and was then silent for 200 s. |
+| Error | The stress, `and_amid_zeroed_ranges`, `a_right_changes_while_this_machine_links_the_file`, and the table's other cases | `SIGBUS` inside a file that is resized, `EINVAL` from a listing, `ENOENT` from `link`, `EAGAIN` or a short count from a write. |
+
+`syncfs` still saves nothing. The mount asks for `FUSE_HAS_SYNCFS`, which Linux 7.3 does not offer.
+
+## The fixed cases
+[on-new-mount](../lab/bugs/on-new-mount) names each case that is not run, with its reason. [checking.md](checking.md#changes-to-tests-since-ea180212) says which of the passing ones were changed, and how.
+
+| Bug | Pass | Contract | Gone | Fail |
+|---|---|---|---|---|
+| L2 | 9 |  | 1 |  |
+| L8 | 9 |  |  | `async_flags_after_resize.py aio_write` |
+| L12 | 17 |  |  | `unattended_stores.py exits_side_by_side`, `unattended_stores.py exits_as_its_lease_lapses`, `unattended_stores.py saves_beside_endless_stores`, `unattended_stores.py exits_with_many_pages` |
+| L13 | 12 |  |  | `local_read_into_mapping.py` |
+| L14 | 11 |  | 9 |  |
+| L25 | 4 |  |  | `lmdb_reader_after_pause.py copied` |
+| L27 | 1 |  |  | `unseen_appends.py`, `unseen_writes.py`, `unseen_truncations.py`, `unseen_resizes.py` |
+| L29 | 1 |  |  | `registered_files.py` |
+| L30 | 2 | 3 |  |  |
+| L31 | 1 |  |  | `fill_behind_a_lengthening.py` |
+| L33 |  |  |  | `stores_into_new_holes.py by_a_punch` |
+| S7 | 8 |  |  | `strangers_to_a_lost_lock.py epoll` |
+| S8 | 4 |  |  | `writes_beyond_a_share.py old_kernel` |
+| H12 | 3 |  |  | `killed_waiters.py behind_fsync`, `killed_waiters.py behind_write behind_append`, `killed_waiters.py held behind_fsync behind_write`, `fsync_killed_after_making_way.py` |
+| H14 | 2 |  | 1 |  |
+| H19 | 1 |  |  | `punch_behind_waiting_fills.py punches` |
+| H20 |  |  |  | `punch_beside_readers.py by_fallocate` |
+| W2 | 5 |  |  | `live_mappings.py amid_ftruncate_on_both`, `live_mappings.py never_found` |
+| W3 | 6 |  |  | `appends.py position_after_an_append_during_a_pause`, `appends.py position_of_a_synchronous_append_during_a_pause`, `appends.py position_after_a_writev_during_a_pause` |
+| W4 | 13 | 5 | 3 |  |
+| W6 | 3 |  |  | `create_race.py` |
+| W10 | 1 |  |  | `append_races_truncation.py` |
+| W12 | 2 | 2 |  |  |
+| W13 |  | 8 |  | `getcwd_amid_moves.py` |
+| W15 |  |  |  | `zeroes_at_a_stop.py` |
+| W17 |  |  | 15 |  |
+| W18 | 2 |  |  | `ring_appends_are_refused.py`, `overtaken_ring_append.py` |
+| W21 | 7 | 3 | 2 |  |
+| W24 | 1 | 2 |  |  |
+| W25 | 4 |  |  | `starved_truncation.py` |
+| W34 |  |  |  | `killed_resize.py truncate fallocate write shorten chown` |
+| W48 |  |  |  | `ring_fallocate_beside_threads.py` |
+| L1, L3, L4, L5, L6, L7, L9, L10, L11, L15, L16, L17, L18, L21, L22, L23, L24, L28, L32, L34, L35, L36, L37, L46, S1, S2, S3, S4, S5, S6, H1, H2, H4, H6, H7, H9, H10, H11, H13, H17, H21, H34, W7, W8, W9, W11, W14, W16, W19, W20, W22, W23, W27, W28, W29, W30, W31, W32, W40, B2, B8, B9 | 167 | | | |
+
+A case that forces its race by stopping the guard now stops the process that runs errands. Nobody has shown that each such case can still fail.
+
+## The mount's and client's open bugs
+Each script ran two to four times. A race that does not show is weak evidence, since it often does not show on the old mount either.
+
+| On the new mount | Bugs |
+|---|---|
+| No script shows it | L14, L23, L24, L28, L41, L51, S10, H25, W20, W27, W30, W33, W35, W37, B12, B17 |
+| Nor do these, but a case that was fixed fails | L13, S7, S8, W3, W10, W15 |
+| Changed by the contract, or gone with tracing | L26, L30, W4, W17, W19, W21, W24 |
+| Still shows | L8, L10, L33, L37, L49, S2, H12, H19, H20, W2, W12, W13, W18, W25, W41, W48. W9 did in one run of three, before a fix. B9 is narrower for moves, and wider for files open `O_RDWR`. |
+| Not known | H15 and W32 have no script for what is open. W22's hangs. |
+
+`failed_write_at_a_stop.py` (L36) also showed in one run of three.
+
+## How the tests are built
+- **The stress shares two numbers for each file:** the last step saved, and the last begun. Every process works the contents out from the seed, so it can check each byte against all versions between those.
+  The bytes have no zero, so padding cannot pass. The old mount passes it through pauses and cuts, which shows that the judge is not too strict there. Half of the rounds have only nine readers, since one way of looking mends the caches for another.
+- **A guest kernel sees the host's files** through 9p, so `scripts/on-kernel` runs the very test program that the host does, and boots in 8 s. Copying programs into the image would have needed a second driver for faults.
+- **The old cases found far more than the random checks.** Both checkers were nearly clean while over thirty forced cases failed.
+
+## Wrong guesses
+- Four scenarios seemed to hang in the mount. The harness had restarted a node where it should have healed a cut, and had waited for a trial write by root, which a lost lock stops.
+- Giving the lockers a user of their own was not enough. Root counts as every user, so the other workers need one too.
+- Two sizes looked stale on the writer's own node. They were ends of pages inside a write that was under way.
