@@ -126,6 +126,8 @@ A stopped node's mount point read as an empty directory, and `rsync --delete` be
 Where no keeper is left, the new mount goes on top of the dead one, and at most one stays beneath.
 
 ## What is left
+- **A hang with many dirty pages.** In `keeper.py`, `many_dirty_pages_do_not_keep_the_page_behind_them_in_sight` hung in 3 of 16 runs, once at c158f1a4 and twice at 496b0809. The program waited for a fill, one of the node's own drops
+  for a page, and the node's own `fsync` for its answer. The cause is unknown.
 - **Sharing the node's memory with the errands can deadlock the node, with no fault.** `caches::has_page` maps a file to call `mincore`. Its `munmap` waits for that file's write-backs while it holds the lock of the
   address space, which the node's reader then needs. `lab/bugs/run saves_beside_endless_stores` shows it. That call needs a process with its own memory, as the design had said.
 - **One more `copy_file_range` has returned 0 at an old end** under stress, 2 s after its node's pause ended and 1 s after another node was killed (seed 1474919906). The cause is unknown. The bar
