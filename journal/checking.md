@@ -1181,7 +1181,7 @@ Verdict: sound. Each needs the option or its code. The drills and the differenti
   A live writer with a sick link may now hold up another for 5 s, not 3 s, which is looser but within the promise. And a file that a dead machine had only opened `O_RDWR` is now held back, which widens B9.
 - The program's and the package's tests on the new mount, checked by somebody who did not write the changes: sound. A stopped node's mount point must give `ENOTCONN`, where it had to be unmounted, and a mapping must be right after a crash, where it had to fail.
   The refusal of an old kernel's version number is not asked of it. Three scenarios of `keeper.py` strike other nodes than at first, so that they do not wait for a quarantine.
-- The checkers, scenarios and cases on the new mount. None of these changes what is asked of the old mount, except that `lab/check` records a failed store as `EFAULT`.
+- The checkers, scenarios and cases on the new mount. None of these changes what is asked of the old mount, except that `lab/check` records a failed store as `EFAULT`. Only the first row's rule for torn cells has had a second person's verdict.
 
   | Tests | On the new mount | Why |
   |---|---|---|
@@ -1190,7 +1190,7 @@ Verdict: sound. Each needs the option or its code. The drills and the differenti
   | `lab/check`: errors | A descriptor that outlives a crash may give `EIO` if its file had an unsaved write then. | It used to give `ENOTCONN` |
   | `held_copies.py`, `hold_limits.py registered_file`, `written_pages.py through_a_pause`, `stores_undo_saves.py`, one scenario each of `data.py` and `many_files.py`, the differential test | A file whose unsaved stores were overtaken may fail. It still must show no old byte, and undo no save. The differential test saves such writes first. | Change 2 |
   | `lab/check`, `lab/outside`, `holders.py`, `jobs.py`, `streams.py`, `locks.py`, `strangers_to_a_lost_lock.py`, `unseen_orphan.py`, `unlock_after_dropped_changes.py` | Holders and strangers are different users. A save, not a read, proves that a lock is held. | Change 3 |
-  | `morning_after.py`, `rename_after_a_crash.py` | A move or link to a free name must succeed, and the new name must still replace nothing. | Change 5 |
+  | `morning_after.py`, `rename_after_a_crash.py`, `lost_lock_with_rival.py` | A move or link to a free name must succeed, and the new name must still replace nothing. | Change 5 |
   | Those that lose a lock by a restart | Another machine takes the lock while the node is down. | Uncontested locks are kept |
   | `absent_guard.py`, `held_copies.py node_is_killed`, `killed_while_*.py`, `faults.py` | A call on a dead node may wait for the next node, and must then end. | It used to fail |
   | `lapses.py`, `stress.py` | On an absent node, a load past the old end may give `SIGBUS`, and a held `copy_file_range` one `EPERM`. `stress.py` also goes on after a short copy, and reopens a file whose writes a crash has lost. | **Looser:** a wait has become an error |

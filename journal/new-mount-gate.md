@@ -2,11 +2,12 @@
 
 The new mount may replace the old once it passes the tests below. **It does not yet**, so the old one stays the default.
 `make test-new-mount` runs them, with the failing cases and scenarios marked or left out. The stress, and the cases that raise an exception, still fail it. That target has not been run as a whole: its parts were, apart from `operations`, `cluster`, `bad_input`, `bench` and `loopback`.
-All runs were on Linux 7.3 with a development build, on 32 cores at a load of 100 to 560. So a hang can be slowness, and leases also lapsed by themselves. Fixes after c158f1a4 were not tried.
+All runs were on Linux 7.3 with a development build, on 32 cores at a load of 100 to 560. So a hang can be slowness, and leases also lapsed by themselves. The gate was not run after c158f1a4. At 34d711b0, `append_races_truncation`, `killed_resize` and `create_race` have each passed once.
 
 | Test | Commit | Result |
 |---|---|---|
-| `larkfs-lab check`, 11 kinds of fault, 115,000 calls | 13f9389c | Three reports: a read cut short by its own node's write, and two `EIO`s just after a crash. They were put down to the contract and the rules were changed, but it was not run again. Faults of disks were not tried. |
+| `larkfs-lab check`, 11 kinds of fault, 115,000 calls | 13f9389c | Three reports: a read cut short by its own node's write, and two `EIO`s just after a crash. They were put down to the contract and the rules were changed. |
+| The same, with kills, a pause, a cut and a loss of power, 59,000 calls | c158f1a4 | Passes. Sick machines, and disks that fail or fill, were not tried. |
 | [The outside check](promise-checks.md) | c158f1a4 | No loss, and nothing wrong beyond the contract. |
 | The differential test, seeds 7100 to 7115 | acef6263 | 15 pass. In 7108, a run with pauses, `copy_file_range` gives `EPERM`. |
 | pjdfstest, fsx, fio and dbench, while other nodes are killed and paused | c158f1a4 | Pass. |
@@ -28,7 +29,7 @@ Run a case with `LARKFS_NEW_MOUNT=true lab/bugs/run WORD`, and a scenario with `
 | Wrong bytes | `append_races_truncation`, `zeroes_at_a_stop`, `starved_truncation` | Copies give zeroes amid truncations. |
 | Wrong bytes | `amid_ftruncate_on_both`, `never_found`, `lmdb_reader_after_pause` | A mapping is stale with no fault, or a snapshot shows new rows. |
 | Wrong end | The stress | Rarely, `sendfile` and `copy_file_range` give 0 inside the file, mostly when another node dies just after this one's pause. One `read` was short amid truncations. |
-| Wrong answer | `position_after_an_append_during_a_pause` and its like, `so_do_appends_that_the_node_could_not_foresee`, `getcwd_amid_moves`, `killed_resize`, `a_file_gets_the_time_of_its_last_write`, `a_write_goes_where_its_flags_say_or_nowhere_after_a_resize` | An old position, path, size or time. `RWF_NOAPPEND` appends. |
+| Wrong answer | `position_after_an_append_during_a_pause` and its like, `so_do_appends_that_the_node_could_not_foresee`, `getcwd_amid_moves`, `killed_resize`, `a_file_gets_the_time_of_its_last_write`, `a_write_goes_where_its_flags_say_or_nowhere_after_a_resize`, `async_flags_after_resize` | An old position, path, size or time. An asynchronous write with a flag lands in the wrong place. |
 | Rights | `create_race`, `ring_fallocate_beside_threads` | A root without capabilities gets in. A setuid bit is cleared. |
 | Hang | `killed_waiters`, `punch_behind_waiting_fills`, `punch_beside_readers`, `databases_keep_their_commits`, `a_name_that_all_nodes_move_back_and_forth_is_moved_by_one_at_a_time` | The last used to give two winners, and was then silent for 200 s. |
 | Error | The stress, `and_amid_zeroed_ranges`, `a_right_changes_while_this_machine_links_the_file`, and the table's other cases | `SIGBUS` inside a file that is resized, `EINVAL` from a listing, `ENOENT` from `link`, `EAGAIN` or a short count from a write. |
