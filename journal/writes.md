@@ -21,8 +21,9 @@ Another machine's parting commit had changed the file before this machine's page
 The checker on real nodes then found the other half: a mapping showed an old byte 28 ms after another machine's `close`.
 
 So a parting commit now waits for the other machines' sweeps. Those answer their write-backs at once meanwhile, or two machines would wait for each other.
-Only a truncation, or a lack of room in the buffer, can still block a sweep. After 250 ms of that the file's extents are pinned (`writes/originals.rs`), and the commit goes ahead. The dirty pages that are left can then be stale until the truncation returns.
-At first so were the clean ones behind them: half of all loads, with truncations on two machines. The range of the drop is now halved until only the dirty pages are left.
+Only a truncation, or a lack of room in the buffer, can still block a sweep. After 250 ms of that the file's extents are pinned (`writes/originals.rs`), and the commit goes ahead. The pages that are left can then be stale until the truncation returns.
+With stores and truncations on two machines, 49% of loads were old (W2). **Halving the range of the stuck drop did not cure that:** 44% still are.
+The cause is not known, and `drop_round_dirty_pages` should go unless it proves to be needed.
 
 The model also found a hang. A file's last handle went during a sweep, and the file was opened again. The sweep belonged to the old record, and so could not go round the new one's fill.
 
@@ -96,4 +97,5 @@ Reads of a busy file are still direct, and so still have the bug.
 | A crash with unsaved stores can leave a program waiting for LMDB's mutex, which keeps the database from everybody until it is killed (L37). | The holder gets `SIGBUS`, and Linux cannot wake the waiter through a page that is not there. This cause is inferred. |
 | A lengthening beside a slow fill and a store can zero another machine's save (L31), with `max_background` set to 0. | Waiting longer for the call to end did not cure it, and the cause is not known. |
 | An exit does not wait for writes to a file that io_uring has opened with no descriptor (L29). | No `FLUSH` ever comes. Saving every asynchronous write at once would cure it, at a cost that was not measured. That is done only after a `close`. |
+| Two machines that fill one mapped file, with their descriptors closed, can exit before their stores are saved (L12, with no fault). | Probably because write-backs are answered early for another machine's parting commit. That trades a stale mapping for an early exit. |
 | Databases are still known by their locks (L10, L37). | Otherwise a second machine would damage them silently. |
