@@ -34,4 +34,5 @@ The power is cut after each single write, sync and rename of a conversion.
 
 ## On real nodes
 Each old program filled six nodes with 2,000 files, which were then killed (7234451, ea180212) or stopped (d214d2e). Five were started under the new one, and served after 2.4 to 2.8 s. The sixth followed later.
-Every file's bytes, mode, size and time were as before on an early node and on the late one, and `fsck` said "all safe". Each ran once, in a development build. The time for a large database has not been measured.
+Every file's bytes, mode, size and time were as before on an early node and on the late one, and `fsck` said "all safe". Each ran once, in a development build.
+With 30,000 files of 7234451, or 29 MiB of database on a node, they served after 4.0 s. Nothing larger has been tried.
