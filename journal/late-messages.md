@@ -14,7 +14,8 @@ The limit now doubles after each round that has brought no floor for lack of tim
 Test: `a_group_starts_after_a_power_cut_although_every_answer_takes_seconds`, which fails without it.
 
 With that, the 60 seeds from 281670900 pass, and 4 of the 300 from 410000000 fail. All four are in one stage: three disks were wiped, the loss was accepted, and all 64 shards must get new replicas within 120 s.
-On a later build with a longer limit, 410000041 and 410000221 were healthy after 162 and 124 s. Of 410000154 and 410000173, one passed there and one still failed, and neither was traced to its end.
+On a later build with a longer limit, 410000041 and 410000221 were healthy after 162 and 124 s. 410000154 took another course there.
+**410000173 was not healthy after 1,200 s** (H37). Its moves were over, but followers still gave up on their leaders about three times a second. We infer that those doubts and elections keep the connections held up.
 
 In that kind of run, 73% of all messages are the replicas' mail. Shards could take their steps on the shared heartbeat, and so share their messages. That was not tried:
 it would add up to 100 ms to each step of every real move, and on a real link the messages of one burst already share their packets.
@@ -25,3 +26,16 @@ it would add up to 100 ms to each step of every real move, and on a real link th
 | `--nodes 4` 281667559 | **It waits for room.** A save had been confirmed without one mirror of 1 MiB, and users then filled all four disks of 8 MiB to 96%. Status says `full`. That is [B4](bugs/B4-repair-never-ended.md). |
 | `--heavy` 281670236 | **It waits for room.** The disks are 109% full, and a move that only evens out the load has no room for its snapshot. No replica is reported as lacking. It still fails with the [new rule](waiting-for-room.md). The council could take such a move back, which was not tried. |
 | `--lone-fault 8` 281668953 | **Slow.** A save took 5.2 s. That is [B5](bugs/B5-long-saves-on-full-disks.md). With the new rule, 400051493 still has such a save, as one seed of 700. |
+
+## A sweep
+`lab/sim/sweep 400000000 10000`, on a build with the new rule for room. Time ran out after 8,800 seeds, before those with `--disaster` and `--fuzz`. Seven failed, and none of them by a loss or a wrong answer.
+
+| Options | Failed | |
+|---|---|---|
+| `--stragglers 8000` | 4 of 500 | All in the stage above: 400074288, 400074428, 400074443 and 400074482 |
+| `--lone-fault 8` | 1 of 700 | B5, as above |
+| `--sick` | 1 of 500 | A sound disk set its metadata aside. [Cured](bugs/L34-a-later-backup-stopped-a-restored-cluster.md) |
+| `--heavy` | 1 of 400 | In 400079179, calls never return (H38). It fails in the same way at ea180212, and has not been traced |
+| The other eleven | 0 of 6,700 | |
+
+On later builds, 280 seeds with `--disaster` and 40 with `--fuzz` passed.
