@@ -3,9 +3,12 @@
 //! A file that has been deleted, or replaced by another, is revived by its manager, and no bytes move. One that lives on
 //! with other contents or elsewhere is copied through the mount, so that its readers and writers notice as they always do.
 
+use std::cell::RefCell;
 use std::collections::BTreeMap;
 use std::path::{Path, PathBuf};
+use std::rc::Rc;
 
+use futures::lock::Mutex;
 use futures::{StreamExt, TryStreamExt, stream};
 use larkfs_base::{Epoch, Ino};
 use larkfs_manager::{OldName, Revive};
@@ -40,9 +43,11 @@ pub trait Mount {
 }
 
 pub struct Restore<'a, M> {
-    pub history: &'a History,
-    pub snapshot: Epoch,
-    pub mount: &'a M,
+    history: &'a History,
+    snapshot: Epoch,
+    mount: &'a M,
+    /// For each file with several names, whether it is being copied.
+    linked: RefCell<BTreeMap<Ino, Rc<Mutex<bool>>>>,
 }
 
 /// A directory of the snapshot, and the one of today that is to have its names.
@@ -71,6 +76,10 @@ enum Remedy {
 impl Case {
     fn is_directory(&self) -> bool {
         self.old.attr.kind == Kind::Directory
+    }
+
+    fn has_other_names(&self) -> bool {
+        !self.is_directory() && self.old.attr.nlink > 1
     }
 
     fn remedy(&self) -> Remedy {
@@ -138,7 +147,11 @@ impl History {
     }
 }
 
-impl<M: Mount> Restore<'_, M> {
+impl<'a, M: Mount> Restore<'a, M> {
+    pub fn new(history: &'a History, snapshot: Epoch, mount: &'a M) -> Self {
+        Restore { history, snapshot, mount, linked: RefCell::default() }
+    }
+
     /// Missing directories above the path are made again, with nothing else in them. A name that cannot be restored is
     /// reported, and does not stop the others.
     pub async fn run(&self, mut trail: Trail) -> Result<()> {
@@ -181,7 +194,12 @@ impl<M: Mount> Restore<'_, M> {
     async fn treat(&self, dir: Ino, dir_path: &Path, cases: Vec<Case>, is_root: bool) -> Result<Vec<Pair>> {
         let (gone, staying): (Vec<Case>, Vec<Case>) =
             cases.into_iter().partition(|it| it.remedy() == Remedy::Revive);
-        let revivals = stream::iter(gone.chunks(Revive::NAMES_MAX)).map(|cases| self.revive(dir, cases));
+        let runs = gone.chunk_by(|a, b| !a.has_other_names() && !b.has_other_names());
+        let revivals =
+            stream::iter(runs.flat_map(|run| run.chunks(Revive::NAMES_MAX))).map(async |cases| match cases {
+                [case] if case.has_other_names() => self.revive_one_of_several_names(dir, case).await,
+                _ => self.revive(dir, cases).await,
+            });
         let revived = revivals.buffer_unordered(REVIVALS_AT_ONCE_MAX).try_concat().await?;
         let mut below = Vec::new();
         for case in gone.into_iter().chain(staying) {
@@ -215,6 +233,21 @@ impl<M: Mount> Restore<'_, M> {
             }
         }
         Ok(below)
+    }
+
+    /// A changed file may be reaped between two of its names. They must all be copied or all be revived, to stay one file.
+    async fn revive_one_of_several_names(
+        &self,
+        dir: Ino,
+        case: &Case,
+    ) -> Result<BTreeMap<Name, Result<Ino, Refusal>>> {
+        let file = self.linked.borrow_mut().entry(case.old.attr.ino).or_default().clone();
+        let mut is_copied = file.lock().await;
+        let to_copy = BTreeMap::from([(case.name.clone(), Err(Refusal::Exists))]);
+        if *is_copied {
+            return Ok(to_copy);
+        }
+        self.revive(dir, std::slice::from_ref(case)).await.inspect(|outcome| *is_copied = *outcome == to_copy)
     }
 
     async fn revive(&self, dir: Ino, cases: &[Case]) -> Result<BTreeMap<Name, Result<Ino, Refusal>>> {

@@ -154,7 +154,7 @@ pub async fn restore(path: &Path, from: Option<String>, json: bool) -> Result<Ex
         restored: RefCell::default(),
         copies: Mutex::default(),
     };
-    let restore = Restore { history: &history, snapshot, mount: &mount };
+    let restore = Restore::new(&history, snapshot, &mount);
     restore.run(trail).await.with_context(|| format!("cannot restore {shown}"))?;
     let undo = history.overview(false).await?.catalog.snapshots.remove(&undo).map(|it| it.name);
     let restored = Restored { snapshot: name.clone(), undo, ..mount.restored.take() };
