@@ -28,7 +28,7 @@ it would add up to 100 ms to each step of every real move, and on a real link th
 | `--lone-fault 8` 281668953 | **Slow.** A save took 5.2 s. That is [B5](bugs/B5-long-saves-on-full-disks.md). With the new rule, 400051493 still has such a save, as one seed of 700. |
 
 ## A sweep
-`lab/sim/sweep 400000000 10000`, on a build with the new rule for room. Time ran out after 8,800 seeds, before those with `--disaster` and `--fuzz`. Seven failed, and none of them by a loss or a wrong answer.
+`lab/sim/sweep 400000000 10000`, on a build with the new rule for room. Time ran out after 9,700 seeds, before those with `--fuzz`. Seven failed, and none of them by a loss or a wrong answer.
 
 | Options | Failed | |
 |---|---|---|
@@ -36,6 +36,6 @@ it would add up to 100 ms to each step of every real move, and on a real link th
 | `--lone-fault 8` | 1 of 700 | B5, as above |
 | `--sick` | 1 of 500 | A sound disk set its metadata aside. [Cured](bugs/L34-a-later-backup-stopped-a-restored-cluster.md) |
 | `--heavy` | 1 of 400 | In 400079179, calls never return (H38). It fails in the same way at ea180212, and has not been traced |
-| The other eleven | 0 of 6,700 | |
+| The other thirteen | 0 of 7,600 | |
 
 On later builds, 280 seeds with `--disaster` and 40 with `--fuzz` passed.
