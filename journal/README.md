@@ -43,6 +43,7 @@ Each entry records a design decision: the problem, the options with their number
 - [store-index.md](store-index.md): A store of 2 TiB now starts in under a third of the memory. Its index still grows with its size.
 
 ## Full disks
+- [waiting-for-room.md](waiting-for-room.md): A save waits for room by what the nodes report, and not by timers.
 - [cleaner.md](cleaner.md): The cleaner copied too much because of its pace and not its choice of victims. It now works harder smoothly as room runs out.
 - [room.md](room.md): The last of a disk's room is only lent, so that garbage can always be collected and repair can finish.
 - [capacity.md](capacity.md): Metadata counts towards a node's capacity, and a manager refuses changes for which a replica has no room.
@@ -77,7 +78,21 @@ Each entry records a design decision: the problem, the options with their number
 - [moved-directories.md](moved-directories.md): The guard makes the kernel follow a directory that another machine has moved, so that `..` is right.
 - [owners-and-links.md](owners-and-links.md): Former owners are refused and link counts stay right. Locks on directories cannot be passed between machines.
 
+## The new mount
+- [new-mount-gate.md](new-mount-gate.md): What it must pass before it is the default, and each failure that is left, with its command.
+- [write-tokens.md](write-tokens.md): One machine writes a file at a time, and a late write is refused by the version on which it was made.
+- [kernel-caches.md](kernel-caches.md): The kernel keeps pages, names and attributes under tokens. A model of Linux finds the races.
+- [keeper.md](keeper.md): A small process holds the connection, empties the caches of a silent node, and lets it restart under running programs.
+- [new-mount-in-the-simulator.md](new-mount-in-the-simulator.md): The simulator runs either client, and the new mount's rules under the model of Linux.
+- [new-mount-at-the-peak.md](new-mount-at-the-peak.md): Packs load faster for half the processor time, but saves in small calls are slower.
+
+## History
+- [snapshots.md](snapshots.md): One consistent cut of the whole cluster, each minute.
+- [backup.md](backup.md): A backup is a plain tree that equals a snapshot.
+- [usage-and-quotas.md](usage-and-quotas.md): How a tree's bytes are counted and limited.
+
 ## Speed
+- [build-time.md](build-time.md): Whole-program optimisation is kept for packages, so the first build takes 79 s and not 370.
 - [baseline.md](baseline.md): These are the figures of the first whole version, against which later ones are measured.
 - [realistic-peak.md](realistic-peak.md): The benchmark now makes the calls of real programs, which showed that small writes were the slowest saves.
 - [saves.md](saves.md): The entry traces where a save's time goes. Shorter queues at readers, a spare parity and the order of sending were kept.
@@ -98,6 +113,8 @@ Each entry records a design decision: the problem, the options with their number
 - [studio.md](studio.md): 600 nodes on 200 machines moved 20 to 22 GB/s through a death, with no error. One call took 6 s.
 
 ## Operating and testing
+- [recovery-guide.md](recovery-guide.md): The recovery guide as numbered steps, followed on real nodes.
+- [late-messages.md](late-messages.md): Whether the seeds that made no progress were slow or stuck.
 - [operations.md](operations.md): Commands gather figures only when asked, `fsck` takes no tokens, and status was corrected wherever it misled.
 - [checking.md](checking.md): People who wrote none of the code audited the tests and checked the promises. The entry has their verdicts and the failures that are still open.
 - [promise-checks.md](promise-checks.md): Calls on real nodes under faults were recorded and judged against a fixed list of promises. The entry has the runs, and a verdict for each promise.

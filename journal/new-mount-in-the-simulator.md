@@ -12,3 +12,15 @@ faults and checker before it can be the default, and the old client must go on m
 | Write the simulator against the new client's calls, and adapt the old client to them | Both run from one program. The switch deletes one file | 230 lines to throw away |
 
 The third was chosen: `larkfs-lab sim --new-mount`.
+
+## Under the model of Linux
+`--kernel` puts `lab/kernel` between the workers and their nodes, so `protocol/vfs` meets the same faults. Both modes are kept. A client by itself must give one version
+for each read and survive a call that is dropped at any point, while a buffered read may be torn, and a system call outlasts its killed program.
+
+| First runs | Failed | Cause |
+|---|---|---|
+| `--new-mount`, 200 seeds | 11 | In nine, two writers of one file waited for ever, once with no fault that could matter. In two, a write took over 5 s. |
+| `--kernel`, 80 seeds | At least 7; the run was cut short | The same hang, a rename with two winners, and one wrong read. |
+
+The checker had to learn three of the contract's changes first: an overtaken absentee's writes may fail, a lost lock is proved by a save and no longer by a read,
+and a move that replaces nothing may not be refused.
