@@ -33,7 +33,7 @@ Run a case with `LARKFS_NEW_MOUNT=true lab/bugs/run WORD`, and a scenario with `
 | Rights | `create_race`, `ring_fallocate_beside_threads` | A root without capabilities gets in. A setuid bit is cleared. |
 | Hang | `killed_waiters`, `punch_behind_waiting_fills`, `punch_beside_readers`, `databases_keep_their_commits`, `a_name_that_all_nodes_move_back_and_forth_is_moved_by_one_at_a_time` | The last used to give two winners, and was then silent for 200 s. |
 | Hang | `many_dirty_pages` of `keeper.py` | In 3 runs of 16, a drop waits for a page. The cause is not known. |
-| Error | `larkfs-lab sim --kernel --seed 7009` | After a loss of power, two renames on healthy nodes give `EIO`. It may be B9. |
+| Error | `larkfs-lab sim --kernel --seed 7009` | After a loss of power, two renames on healthy nodes give `EIO`. It may be B9. Seed 46 is alike, with disk errors and a cut (B18). |
 | Error | The stress, `and_amid_zeroed_ranges`, `a_right_changes_while_this_machine_links_the_file`, and the table's other cases | `SIGBUS` inside a file that is resized, `EINVAL` from a listing, `ENOENT` from `link`, `EAGAIN` or a short count from a write. |
 
 `syncfs` still saves nothing. The mount asks for `FUSE_HAS_SYNCFS`, which Linux 7.3 does not offer.
