@@ -1200,3 +1200,8 @@ Verdict: sound. Each needs the option or its code. The drills and the differenti
   `users_store_on_a_full_cluster.py` replaces five cases of L30 on the new mount. That is change 3, and looser: a daemon of the same user now gets `SIGBUS`.
   `what_cannot_be_done` has lost its line about `O_TMPFILE`, which `handovers.py` tests on the new mount. So the old mount's refusal is no longer tested.
   The shard's test of held bytes now also counts a file that was restored while an orphan. That was judged from its description alone: its counts stay exact.
+- A second person has read the table above and `lab/bugs/on-new-mount`, but not each case. The reasons given fit the contract, with two exceptions that must go before the switch.
+  AIO's new `EAGAIN` needs no fault, and the contract allows no such error. And `absent_guard.py frozen_with_the_reserve_too` is marked `gone`, although a node and its keeper can still freeze together.
+  The other looser row is accepted, since a fault may turn a wait into a clear error.
+- `the_new_mount_breaks_no_promise_under_the_model_of_linux` failed on seed 46 as soon as it was written. The seeds were kept, and that one failure is listed as B18.
+- **Not checked by anybody else:** the drill of the recovery guide now lets files of a shard with no copy vanish unnamed in `most_dead`. It was not run after that change.

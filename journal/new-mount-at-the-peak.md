@@ -27,3 +27,26 @@ The next step is a profile of one small `write` under this load, beside the old 
 ## A wrong guess
 The first three runs never ended, and the keeper's wait for a dead node was suspected. The cause was the script: it took a directory's shard from the bits of `st_ino`,
 which had just been moved, and so made directories for ever.
+
+## The default mount
+The same run at `cdf479bb`, with the old mount and the default schedule of snapshots. Neither program was optimised as a whole.
+
+| | `ea180212` | `cdf479bb` |
+|---|---|---|
+| Save p99 | 180, 193, 212 ms | 194, 196, 210 ms |
+| Pack p99 | 3.5, 3.5, 4.3 s | 3.8, 4.9, **7.0 s** |
+| All nodes together | 1,224 to 1,413 MB/s | 1,308 to 1,361 MB/s |
+
+Saves are level. The pack of 7 s is unexplained: nine runs of `ea180212`, in both builds, stayed between 3.5 and 4.9 s.
+
+## One program at a time
+`scripts/bench-peers lab/rig/rig larkfs --nodes 12 --link 10gbit --calls`, three times on a quiet host, with the new mount at `cdf479bb`:
+
+| | Cold, MB/s; the target is 1,000 | Warm, MB/s |
+|---|---|---|
+| Reads of 8 KiB | **817, 874, 890** | 1,973 to 2,710 |
+| A mapping | **706, 833, 837** | 2,372 to 2,999 |
+| Reads of 1 MiB | 792 to 963 | 3,592 to 3,708 |
+
+Large calls are hardly faster when cold, so the size of a call is no longer the limit. A save of 50 MB takes 73 to 79 ms in calls of 1 MiB, and 576 to 616 ms in calls of 4 KiB.
+MooseFS's turns were given 50 s and did not finish. Nor did `--programs` in 70 s, on either system. So this run has no figures for those.

@@ -21,7 +21,7 @@ A short check, with a development build on five or six nodes, at a load of 400 t
 Four earlier runs on the new mount, at 4919d1fd to 39b7c9fb, found that half of an append could be saved and read elsewhere. `squall` no longer shows that. `hail` did too, and was not run again.
 
 **`seasons.py`** took three trees through the upgrade from ea180212, after a crash of all nodes, with one node behind and one away. Every name, byte and attribute was right. It found two bugs in history, which were fixed:
-the run after an interrupted backup ended with the old snapshot, and a restore split hard links. **With seed 3, a restore still splits one pair of links.** No run has got past that, to its last look with two nodes down.
+the run after an interrupted backup ended with the old snapshot, and a restore split hard links. With seed 3, a restore split one more pair. Since 4cc8aa57 that run passes to its end, with two nodes down.
 
 ## The ninth check: c790591
 It ran all the tools of `lab/outside` with a release build, on Linux 7.3. 20 recorded runs on 5 to 14 nodes made 1.3 million calls under 118 faults. `aimed.py` made over 180 more faults, and `churn.py` 9,300 operations.
