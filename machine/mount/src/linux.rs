@@ -3,6 +3,7 @@
 pub(crate) mod caches;
 pub(crate) mod callers;
 mod errands;
+mod prober;
 
 use std::io;
 use std::ops::Range;
@@ -94,11 +95,16 @@ impl Kernel for Linux {
     }
 
     fn evict(&self, vnode: Vnode, offset: u64) -> Finished<bool> {
-        self.with_file(vnode, move |file| caches::evict(file.as_fd(), offset).unwrap_or(false))
+        let errands = self.errands.clone();
+        self.with_file(vnode, move |file| {
+            caches::evict(file.as_fd(), offset).is_ok()
+                && errands.has_page(file.as_fd(), offset).is_ok_and(|has| !has)
+        })
     }
 
     fn has_page(&self, vnode: Vnode, offset: u64) -> Finished<bool> {
-        self.with_file(vnode, move |file| caches::has_page(file.as_fd(), offset).unwrap_or(false))
+        let errands = self.errands.clone();
+        self.with_file(vnode, move |file| errands.has_page(file.as_fd(), offset).unwrap_or(false))
     }
 
     fn expire_names(&self, vnodes: Vec<Vnode>) -> Finished {

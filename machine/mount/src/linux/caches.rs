@@ -9,7 +9,7 @@ use std::ptr;
 
 use larkfs_vfs::{KernelCopy, Name, Vnode};
 use rustix::fs::{Advice, AtFlags, Mode, OFlags, ResolveFlags, StatxFlags, chownat, fadvise, openat2, statx};
-use rustix::mm::{MapFlags, ProtFlags, mmap, munmap};
+use rustix::param::page_size;
 use zerocopy::IntoBytes;
 
 const NOTIFY_INVAL_INODE: u32 = 2;
@@ -45,28 +45,8 @@ pub fn raise_size(device: BorrowedFd, vnode: Vnode, size: u64) {
     unsafe { libc::writev(device.as_raw_fd(), parts.as_ptr(), 2) };
 }
 
-pub fn evict(file: BorrowedFd, offset: u64) -> io::Result<bool> {
-    fadvise(file, offset - offset % page_bytes() as u64, None, Advice::DontNeed)?;
-    Ok(!has_page(file, offset)?)
-}
-
-#[expect(unsafe_code)]
-fn page_bytes() -> usize {
-    // SAFETY: this call has no pointer.
-    unsafe { libc::sysconf(libc::_SC_PAGESIZE) as usize }
-}
-
-#[expect(unsafe_code)]
-pub fn has_page(file: BorrowedFd, offset: u64) -> io::Result<bool> {
-    let page_bytes = page_bytes();
-    let (start, mut is_resident) = (offset - offset % page_bytes as u64, 1);
-    // SAFETY: the mapping is new, is never touched, and has one page, for which `mincore` writes one byte.
-    unsafe {
-        let page = mmap(ptr::null_mut(), page_bytes, ProtFlags::empty(), MapFlags::PRIVATE, file, start)?;
-        libc::mincore(page, page_bytes, &mut is_resident);
-        munmap(page, page_bytes)?;
-    }
-    Ok(is_resident & 1 == 1)
+pub fn evict(file: BorrowedFd, offset: u64) -> io::Result<()> {
+    Ok(fadvise(file, offset - offset % page_size() as u64, None, Advice::DontNeed)?)
 }
 
 #[expect(unsafe_code)]

@@ -2,12 +2,12 @@
 //!
 //! Such a call cannot always be killed, and can outlast a dead node until its successor answers. That must not keep the
 //! node's process from ending, or nobody would start the successor. So these threads are a process of their own, which shares
-//! only the node's memory. It follows that they must never run the node's logic. One of the node's threads passes their
-//! results on.
+//! only the node's memory. It follows that they must never run the node's logic, nor [map a file](super::prober). One of the
+//! node's threads passes their results on.
 
 use std::collections::{BTreeMap, VecDeque};
-use std::os::fd::{AsRawFd, BorrowedFd, OwnedFd, RawFd};
-use std::sync::{Arc, Condvar, Mutex, MutexGuard, PoisonError, mpsc};
+use std::os::fd::{AsRawFd, BorrowedFd, IntoRawFd, OwnedFd, RawFd};
+use std::sync::{Arc, Condvar, Mutex, MutexGuard, OnceLock, PoisonError, mpsc};
 use std::time::Duration;
 use std::{io, mem, ptr, thread};
 
@@ -20,6 +20,7 @@ use rustix::io::Errno;
 use rustix::process::{Pid, Signal, WaitId, WaitIdOptions, kill_process, waitid};
 
 use super::callers::this_thread;
+use super::prober;
 
 const IDLE_THREADS_MAX: usize = 4;
 const STACK_BYTES: usize = 128 * 1024;
@@ -38,8 +39,9 @@ struct Pool {
     state: Mutex<State>,
     has_job: Condvar,
     results: mpsc::Sender<Delivery>,
-    /// In the threads' own table.
+    /// These two are in the threads' own table.
     device: RawFd,
+    prober: OnceLock<RawFd>,
 }
 
 #[derive(Default)]
@@ -57,8 +59,8 @@ impl Errands {
         thread::Builder::new().name("errand-results".into()).spawn(relay)?;
 
         let device = clone_device(device)?;
-        let (state, has_job) = Default::default();
-        let errands = Errands(Arc::new(Pool { state, has_job, results, device: device.as_raw_fd() }));
+        let (state, has_job, prober) = Default::default();
+        let errands = Errands(Arc::new(Pool { state, has_job, results, device: device.as_raw_fd(), prober }));
         let (tell, has_left) = mpsc::channel();
         let (kept, node) = ([device.as_raw_fd(), root.as_raw_fd()], rustix::process::getpid());
         let (first, failure) = (errands.clone(), tell.clone());
@@ -66,7 +68,10 @@ impl Errands {
             let first = first.clone();
             first.state().idle_threads += 1;
             first.state().process = std::process::id();
-            _ = tell.send(leave_node(kept, node).and_then(|()| spawn(move || first.work_in(kept[1]))));
+            _ = tell.send(leave_node(kept, node).and_then(|()| prober::start()).and_then(|prober| {
+                first.0.prober.get_or_init(|| prober.into_raw_fd());
+                spawn(move || first.work_in(kept[1]))
+            }));
         };
         spawn(move || match run_in_own_process(&work) {
             Err(error) => _ = failure.send(Err(error)),
@@ -102,6 +107,15 @@ impl Errands {
         self.state().jobs.push_back((errand, job));
         self.0.has_job.notify_one();
         result.map(|outcome| outcome.expect("every job is run")).boxed_local()
+    }
+
+    /// Only an errand may call this. Without a prober they all end, and so does the node.
+    pub(super) fn has_page(&self, file: BorrowedFd, offset: u64) -> io::Result<bool> {
+        let answer = prober::has_page(own_descriptor(*self.0.prober.wait()), file, offset);
+        if answer.as_ref().is_err_and(|error| error.kind() == io::ErrorKind::BrokenPipe) {
+            kill_process(rustix::process::getpid(), Signal::KILL)?;
+        }
+        answer
     }
 
     pub fn process(&self) -> u32 {
@@ -158,7 +172,7 @@ fn spawn(work: impl FnOnce() + Send + 'static) -> io::Result<()> {
 
 #[expect(unsafe_code)]
 fn own_descriptor(kept: RawFd) -> BorrowedFd<'static> {
-    // SAFETY: it is one of the two that `leave_node` keeps, which no errand closes.
+    // SAFETY: it is the prober's socket or one that `leave_node` keeps, and no errand closes those.
     unsafe { BorrowedFd::borrow_raw(kept) }
 }
 
@@ -201,18 +215,25 @@ fn run_in_own_process(mut begin: &dyn Fn()) -> io::Result<()> {
 }
 
 /// Has this process killed when the node ends, and leaves it only the descriptors that are `kept`.
-#[expect(unsafe_code)]
-fn leave_node(mut kept: [RawFd; 2], node: Pid) -> io::Result<()> {
+fn leave_node(kept: [RawFd; 2], node: Pid) -> io::Result<()> {
     rustix::process::set_parent_process_death_signal(Some(Signal::KILL))?;
     if rustix::process::getppid() != Some(node) {
         kill_process(rustix::process::getpid(), Signal::KILL)?;
     }
+    close_all_but(kept)
+}
+
+/// For a new process, which has a copy of its parent's table and owns nothing in it.
+#[expect(unsafe_code)]
+pub(super) fn close_all_but<const N: usize>(mut kept: [RawFd; N]) -> io::Result<()> {
     kept.sort_unstable();
-    for (first, last) in [(0, kept[0] - 1), (kept[0] + 1, kept[1] - 1), (kept[1] + 1, RawFd::MAX)] {
-        // SAFETY: this process has a copy of the node's table, and owns nothing in it.
-        if first <= last && unsafe { libc::syscall(libc::SYS_close_range, first, last, 0) } != 0 {
+    let mut first = 0;
+    for next in kept.into_iter().chain([RawFd::MAX]) {
+        // SAFETY: nothing in this process uses them.
+        if first < next && unsafe { libc::syscall(libc::SYS_close_range, first, next - 1, 0) } != 0 {
             return Err(io::Error::last_os_error());
         }
+        first = next.saturating_add(1);
     }
     Ok(())
 }

@@ -1,0 +1,102 @@
+//! Asking the kernel whether it has a page of a file.
+//!
+//! `mincore` needs a mapping. Removing any mapping of a file waits for that file's write-backs, and keeps its address space
+//! locked meanwhile. The node, whose memory the errands share, could then not read them. So each probe is a process with
+//! its own memory. They are forked from the **prober**, which is forked while the node is still small.
+
+use std::fs::File;
+use std::io::{self, IoSlice, IoSliceMut, Read};
+use std::mem::{self, MaybeUninit};
+use std::os::fd::{AsFd, AsRawFd, BorrowedFd, OwnedFd};
+use std::ptr;
+
+use rustix::io::retry_on_intr;
+use rustix::mm::{MapFlags, ProtFlags, mmap};
+use rustix::net::{
+    AddressFamily, RecvAncillaryBuffer, RecvAncillaryMessage, RecvFlags, SendAncillaryBuffer,
+    SendAncillaryMessage, SendFlags, SocketFlags, SocketType, recvmsg, sendmsg, socketpair,
+};
+use rustix::param::page_size;
+
+use super::errands::close_all_but;
+
+/// A question is the offset of a page. It comes with the file, and with a pipe for the answer.
+type Space = [MaybeUninit<u8>; rustix::cmsg_space!(ScmRights(2))];
+
+/// Returns the socket on which the prober is asked. It ends when that is closed.
+pub(super) fn start() -> io::Result<OwnedFd> {
+    let (ours, theirs) = socketpair(AddressFamily::UNIX, SocketType::SEQPACKET, SocketFlags::CLOEXEC, None)?;
+    let page_bytes = page_size();
+    fork(0, || close_all_but([theirs.as_raw_fd()]).and_then(|()| serve(theirs.as_fd(), page_bytes)))?;
+    Ok(ours)
+}
+
+/// Whether the page at `offset` is there and has been filled.
+pub(super) fn has_page(prober: BorrowedFd, file: BorrowedFd, offset: u64) -> io::Result<bool> {
+    let (mut answers, tell) = io::pipe()?;
+    let (mut space, passed): (Space, _) = ([MaybeUninit::uninit(); _], [file, tell.as_fd()]);
+    let mut rights = SendAncillaryBuffer::new(&mut space);
+    rights.push(SendAncillaryMessage::ScmRights(&passed));
+    sendmsg(prober, &[IoSlice::new(&offset.to_ne_bytes())], &mut rights, SendFlags::NOSIGNAL)?;
+    drop(tell);
+    let mut answer = [0];
+    answers.read_exact(&mut answer)?;
+    Ok(answer[0] & 1 == 1)
+}
+
+#[expect(unsafe_code)]
+fn serve(questions: BorrowedFd, page_bytes: usize) -> io::Result<()> {
+    // SAFETY: this installs no handler. It has the kernel reap the probes.
+    unsafe { libc::signal(libc::SIGCHLD, libc::SIG_IGN) };
+    loop {
+        let (mut space, mut offset): (Space, _) = ([MaybeUninit::uninit(); _], [0; 8]);
+        let mut rights = RecvAncillaryBuffer::new(&mut space);
+        let receive =
+            || recvmsg(questions, &mut [IoSliceMut::new(&mut offset)], &mut rights, RecvFlags::empty());
+        if retry_on_intr(receive)?.bytes == 0 {
+            return Ok(());
+        }
+        let Some(RecvAncillaryMessage::ScmRights(mut passed)) = rights.drain().next() else { continue };
+        let (Some(file), Some(tell)) = (passed.next(), passed.next()) else { continue };
+        // A `close` can wait for the node too. So the probe shares the table of descriptors, and closes these two itself.
+        let mut passed = Some((file, tell));
+        let offset = u64::from_ne_bytes(offset);
+        let answer = || passed.take().map_or(Ok(()), |(file, tell)| probe(file, offset, page_bytes, tell));
+        if fork(libc::CLONE_FILES, answer).is_ok() {
+            mem::forget(passed);
+        }
+    }
+}
+
+/// The mapping goes with the process.
+#[expect(unsafe_code)]
+fn probe(file: OwnedFd, offset: u64, page_bytes: usize, tell: OwnedFd) -> io::Result<()> {
+    let (start, mut is_resident) = (offset - offset % page_bytes as u64, 1);
+    // SAFETY: the mapping is new, is never touched, and has one page, for which `mincore` writes one byte.
+    unsafe {
+        let page = mmap(ptr::null_mut(), page_bytes, ProtFlags::empty(), MapFlags::PRIVATE, &file, start)?;
+        libc::mincore(page, page_bytes, &mut is_resident);
+    }
+    io::Write::write_all(&mut File::from(tell), &[is_resident])
+}
+
+/// Runs `work` in a copy of this process, which shares what `flags` say. Another thread may have held a lock when the copy
+/// was made, so `work` must only make system calls.
+#[expect(unsafe_code)]
+fn fork(flags: libc::c_int, work: impl FnOnce() -> io::Result<()>) -> io::Result<()> {
+    // SAFETY: with no stack and no `CLONE_VM`, the child goes on from here in its own memory, and never returns.
+    unsafe {
+        match libc::syscall(
+            libc::SYS_clone,
+            libc::c_long::from(flags | libc::SIGCHLD),
+            0usize,
+            0usize,
+            0usize,
+            0usize,
+        ) {
+            -1 => Err(io::Error::last_os_error()),
+            0 => libc::_exit(work().is_err().into()),
+            _ => Ok(()),
+        }
+    }
+}
