@@ -8,7 +8,7 @@ use std::collections::BTreeSet;
 use std::time::Duration;
 
 use larkfs_base::{Ino, codec};
-use larkfs_client::{Access, Client, Kind, Lock, LockFamily, LockOwner, SetAttr};
+use larkfs_fs::{Access, Client, Kind, Lock, LockFamily, LockOwner, SetAttr};
 use larkfs_node::Verdict;
 use larkfs_replica::{Batch, OldStorage, RaftGroup};
 use larkfs_upgrade::{UpgradeError, upgrade};
@@ -59,9 +59,9 @@ fn metadata_of(computer: &Computer) -> Vec<(RaftGroup, Batch)> {
 /// Deleting everything goes through all counts of links, pieces and live bytes.
 async fn empty(fs: &Client, dir: Ino) {
     for (name, ino) in list(fs, dir).await {
-        if fs.getattr(ino).await.unwrap().attr.kind == Kind::Directory {
+        if fs.getattr(ino).await.unwrap().kind == Kind::Directory {
             Box::pin(empty(fs, ino)).await;
-            fs.rmdir(dir, name.as_bytes()).await.unwrap();
+            fs.rmdir(dir, name.as_bytes(), None).await.unwrap();
         } else {
             fs.unlink(dir, name.as_bytes()).await.unwrap();
         }
@@ -73,7 +73,7 @@ async fn check_what_was_changing(fs: &Client) {
     let mut balls = Vec::new();
     for court in [unsettled("court-1").await, unsettled("court-2").await] {
         for (name, ino) in list(fs, court).await {
-            let attr = fs.getattr(ino).await.unwrap().attr;
+            let attr = fs.getattr(ino).await.unwrap();
             assert!(attr.kind == Kind::File || attr.parent == court, "{name} has half moved");
             balls.push(name.parse::<usize>().unwrap());
         }
@@ -98,13 +98,13 @@ fn opens_whole(format: u8, ending: &'static str) {
     let computers = computers_with(&world, &disks);
     assert!(disks.iter().all(|files| files["identity"][12] == format));
     let assert_whole = |computer: &Computer, node: &larkfs_node::Node| {
-        let fs = node.client();
+        let fs = node.fs();
         assert_eq!(computer.run(async move { describe(&fs).await }), description);
     };
     // Two are away, so this is read through the recorded parity.
     let mut nodes = boot(&world, &computers[..3]);
     assert_whole(&computers[1], &nodes[1]);
-    let fs = nodes[2].client();
+    let fs = nodes[2].fs();
     let new_file = computers[2].run(async move {
         if ending == "cut" {
             check_what_was_changing(&fs).await;
@@ -117,7 +117,7 @@ fn opens_whole(format: u8, ending: &'static str) {
     world.run_for(Duration::from_secs(30));
     computers[..2].iter().for_each(Computer::kill);
     assert_whole(&computers[4], &nodes[4]);
-    let fs = nodes[3].client();
+    let fs = nodes[3].fs();
     computers[3].run(async move {
         assert!(read(&fs, new_file).await.unwrap() == contents(50_000));
         empty(&fs, Ino::ROOT).await;
@@ -210,7 +210,7 @@ fn a_node_whose_old_metadata_is_damaged_gets_it_from_the_others() {
         let nodes = boot(&world, &computers);
         wait_for(Verdict::Ok, &computers[4], &nodes[4]);
         computers[..2].iter().for_each(Computer::kill);
-        let fs = nodes[4].client();
+        let fs = nodes[4].fs();
         assert_eq!(computers[4].run(async move { describe(&fs).await }), description);
     }
 }

@@ -7,7 +7,7 @@ use std::process::Command;
 use std::time::Duration;
 
 use larkfs_base::{Bytes, Ino, KIB, codec};
-use larkfs_client::{Access, Client, Kind, Lock, LockFamily, LockOwner, NewInode, Place, SetAttr, XattrMode};
+use larkfs_fs::{Access, Client, Kind, Lock, LockFamily, LockOwner, NewInode, Place, SetAttr, XattrMode};
 use larkfs_node::{Node, Verdict};
 use larkfs_world::{Computer, World};
 use studio::*;
@@ -23,11 +23,11 @@ fn main() -> std::io::Result<()> {
         let computers = world.add_computers(NODES);
         let mut nodes = start(&world, &computers);
         wait_for(Verdict::Ok, &computers[0], &nodes[0]);
-        computers[0].run(fill(nodes[0].client()));
-        nodes[4] = crash_amid_a_save(&world, &computers, nodes[4].client());
+        computers[0].run(fill(nodes[0].fs()));
+        nodes[4] = crash_amid_a_save(&world, &computers, nodes[4].fs());
         // The cleaner moves what is left of the truncated files, and fences off the unfinished save.
         world.run_for(Duration::from_secs(1800));
-        let fs = nodes[1].client();
+        let fs = nodes[1].fs();
         let description = computers[1].run(async move { describe(&fs).await });
         end(&world, &computers, &nodes);
         let recording: Recording = (description, computers.iter().map(files_of).collect());
@@ -39,7 +39,7 @@ fn main() -> std::io::Result<()> {
 }
 
 async fn make(fs: &Client, dir: Ino, name: &str, inode: NewInode) -> Ino {
-    fs.make(dir, name.as_bytes(), inode).await.unwrap().stat.attr.ino
+    fs.make(dir, name.as_bytes(), inode).await.unwrap().ino
 }
 
 async fn fill(fs: Client) {
@@ -67,8 +67,8 @@ async fn leave_garbage(fs: &Client, dir: Ino) {
 
 fn crash_amid_a_save(world: &World, computers: &[Computer], fs: Client) -> Node {
     computers[4].run(async move {
-        let (_, handle) = fs.create(Ino::ROOT, b"unfinished", new(Kind::File)).await.unwrap();
-        fs.write(handle, Place::At(0), contents(2200 * KIB)).await.unwrap();
+        let (_, handle) = fs.create(Ino::ROOT, b"unfinished", new(Kind::File), Access::Write).await.unwrap();
+        fs.put(handle, Place::At(0), contents(2200 * KIB)).await.unwrap();
     });
     world.run_for(Duration::from_millis(100));
     computers[4].restart();
@@ -77,7 +77,7 @@ fn crash_amid_a_save(world: &World, computers: &[Computer], fs: Client) -> Node 
 
 /// With a file whose every copy is damaged, and a node that has died earlier.
 fn stop(world: &World, computers: &[Computer], nodes: &[Node]) {
-    let (fs, block) = (nodes[0].client(), [0xd0; 4 * KIB]);
+    let (fs, block) = (nodes[0].fs(), [0xd0; 4 * KIB]);
     let doomed = Bytes::from(block.repeat(5));
     let ino =
         computers[0].run(async move { save(&fs, Ino::ROOT, &format!("{UNSETTLED}lost"), doomed).await });
@@ -88,10 +88,10 @@ fn stop(world: &World, computers: &[Computer], nodes: &[Node]) {
             file.write_at((at * 4 * KIB) as u64, &[b"damage"]).and_then(|()| file.sync()).unwrap();
         }
     }
-    let fs = nodes[1].client();
+    let fs = nodes[1].fs();
     computers[1].run_within(Duration::from_secs(60), async move { drop(read(&fs, ino).await) });
     // Only on crowded disks do shards record what a dead node had open.
-    let fs = nodes[4].client();
+    let fs = nodes[4].fs();
     computers[4].run(async move { fs.open(find(&fs, Ino::ROOT, "100").await, Access::Read).await.unwrap() });
     computers.iter().for_each(|it| it.disk().set_capacity(it.disk().used_bytes() + 3000 * KIB as u64));
     world.run_for(Duration::from_secs(60));
@@ -106,16 +106,18 @@ fn stop(world: &World, computers: &[Computer], nodes: &[Node]) {
 /// Amid transactions, a move of the cleaner's and a large truncation, with a lock held, a deleted file open, and a write unsaved.
 fn cut_power(world: &World, computers: &[Computer], nodes: &[Node]) {
     let courts = [1, 2].map(|at| {
-        let (fs, name) = (nodes[at].client(), format!("{UNSETTLED}court-{at}"));
+        let (fs, name) = (nodes[at].fs(), format!("{UNSETTLED}court-{at}"));
         computers[at].run(async move { make(&fs, Ino::ROOT, &name, new(Kind::Directory)).await })
     });
     assert_ne!(courts[0].shard(), courts[1].shard());
-    let fs = nodes[0].client();
+    let fs = nodes[0].fs();
     let (sieve, handle) = computers[0].run(async move {
-        let (named, handle) =
-            fs.create(Ino::ROOT, format!("{UNSETTLED}sieve").as_bytes(), new(Kind::File)).await.unwrap();
+        let (named, handle) = fs
+            .create(Ino::ROOT, format!("{UNSETTLED}sieve").as_bytes(), new(Kind::File), Access::Write)
+            .await
+            .unwrap();
         for at in 0..1600 {
-            fs.write(handle, Place::At(2 * at), "x".into()).await.unwrap();
+            fs.put(handle, Place::At(2 * at), "x".into()).await.unwrap();
         }
         fs.fsync(handle).await.unwrap();
         fs.release(handle);
@@ -128,32 +130,32 @@ fn cut_power(world: &World, computers: &[Computer], nodes: &[Node]) {
         fs.lock(handle, Lock { owner, range: 0..10, exclusive: true, pid: 7 }, false).await.unwrap();
         leave_garbage(&fs, make(&fs, Ino::ROOT, &format!("{UNSETTLED}garbage"), new(Kind::Directory)).await)
             .await;
-        (named.stat.attr.ino, handle)
+        (named.ino, handle)
     });
     let moves = |it: &Computer| it.host().meters().read().counters.get("cleaner_segments_compacted").copied();
     let earlier_moves = Vec::from_iter(computers.iter().map(moves));
     assert!(world.run_until(Duration::from_secs(600), || Vec::from_iter(computers.iter().map(moves))
         != earlier_moves));
     for ball in 0..BALLS {
-        let (fs, name) = (nodes[ball % NODES].client(), ball.to_string());
+        let (fs, name) = (nodes[ball % NODES].fs(), ball.to_string());
         drop(computers[ball % NODES].spawn(async move {
             make(&fs, courts[0], &name, new(if ball < 2 { Kind::Directory } else { Kind::File })).await;
             for turn in 0.. {
                 let (from, to) = (courts[turn % 2], courts[(turn + 1) % 2]);
-                fs.rename(from, name.as_bytes(), to, name.as_bytes(), false).await.unwrap();
+                fs.mv(from, name.as_bytes(), to, name.as_bytes(), false).await.unwrap();
             }
         }));
     }
-    let fs = nodes[3].client();
+    let fs = nodes[3].fs();
     drop(computers[3].spawn(async move {
         for number in 0.. {
             make(&fs, Ino::ROOT, &format!("{UNSETTLED}new-{number}"), new(Kind::Directory)).await;
         }
     }));
     world.run_for(Duration::from_millis(150));
-    let fs = nodes[0].client();
+    let fs = nodes[0].fs();
     computers[0].run(async move {
-        fs.write(handle, Place::At(100), "unsaved".into()).await.unwrap();
+        fs.put(handle, Place::At(100), "unsaved".into()).await.unwrap();
         let emptied = save(&fs, Ino::ROOT, &format!("{UNSETTLED}emptied"), contents(20 * KIB)).await;
         fs.setattr(emptied, SetAttr { size: Some(0), ..SetAttr::default() }).await.unwrap();
         fs.setattr(sieve, SetAttr { size: Some(3), ..SetAttr::default() }).await.unwrap();

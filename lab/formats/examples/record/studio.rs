@@ -1,13 +1,18 @@
 //! What the recorder and the tests share. It compiles in every commit that has been recorded.
 
+#[path = "../../../../protocol/fs/tests/fs/shorthand.rs"]
+#[expect(dead_code, reason = "the client's own tests use the rest")]
+mod shorthand;
+
 use std::collections::BTreeMap;
 use std::rc::Rc;
 use std::time::Duration;
 
 use larkfs_base::{Bytes, Ino, MIB};
-use larkfs_client::{Access, Client, Kind, Lookup, NewInode, NoKernel, Place};
+use larkfs_fs::{Access, Client, Kind, NewInode, NoKernel, Place};
 use larkfs_node::{Config, Entry, Node, Settings, Verdict};
 use larkfs_world::{Computer, World};
+pub use shorthand::Shorthand;
 
 /// Names at the root that [`describe`] leaves out, because they are changing or damaged when the record is made.
 pub const UNSETTLED: &str = "unsettled-";
@@ -25,7 +30,13 @@ pub fn start(world: &World, computers: &[Computer]) -> Vec<Node> {
         let entry = if computer.index() == 0 { Entry::New } else { Entry::Join(seeds) };
         let settings = Settings::new(entry, format!("ws{}", computer.index()), 256 * MIB as u64);
         let (rpc, config) = (computer.rpc(), Config::new(settings, 4 * MIB));
-        computer.spawn(async move { Node::start(&rpc, config, Rc::new(NoKernel)).await.unwrap() })
+        computer.spawn(async move {
+            Node::start_fs(&rpc, config, |view, log, cache| {
+                Client::start(view, log, cache, Rc::new(NoKernel))
+            })
+            .await
+            .unwrap()
+        })
     };
     let starting: Vec<_> = computers.iter().map(start).collect();
     assert!(world.run_until(Duration::from_secs(60), || starting.iter().all(|node| node.is_ready())));
@@ -61,7 +72,7 @@ pub async fn describe(fs: &Client) -> Vec<String> {
     let (mut lines, mut pending) = (Vec::new(), vec![(String::new(), Ino::ROOT)]);
     while let Some((path, dir)) = pending.pop() {
         for (name, ino) in list(fs, dir).await.into_iter().filter(|(name, _)| !name.starts_with(UNSETTLED)) {
-            let (path, it) = (format!("{path}/{name}"), fs.getattr(ino).await.unwrap().attr);
+            let (path, it) = (format!("{path}/{name}"), fs.getattr(ino).await.unwrap());
             let contents = match it.kind {
                 Kind::File => read(fs, ino).await.unwrap(),
                 Kind::Symlink => fs.readlink(ino).await.unwrap(),
@@ -97,11 +108,11 @@ pub async fn list(fs: &Client, dir: Ino) -> Vec<(String, Ino)> {
 }
 
 pub async fn find(fs: &Client, dir: Ino, name: &str) -> Ino {
-    let Ok(Lookup::Found(named)) = fs.lookup(dir, name.as_bytes()).await else { panic!("{name} is missing") };
-    named.stat.attr.ino
+    let Ok(Some(named)) = fs.lookup(dir, name.as_bytes()).await else { panic!("{name} is missing") };
+    named.ino
 }
 
-pub async fn read(fs: &Client, ino: Ino) -> larkfs_client::Result<Bytes> {
+pub async fn read(fs: &Client, ino: Ino) -> larkfs_fs::Result<Bytes> {
     let handle = fs.open(ino, Access::Read).await?;
     let read = fs.read(handle, 0, 2 * MIB).await;
     fs.release(handle);
@@ -109,11 +120,11 @@ pub async fn read(fs: &Client, ino: Ino) -> larkfs_client::Result<Bytes> {
 }
 
 pub async fn save(fs: &Client, dir: Ino, name: &str, contents: Bytes) -> Ino {
-    let (named, handle) = fs.create(dir, name.as_bytes(), new(Kind::File)).await.unwrap();
-    fs.write(handle, Place::At(0), contents).await.unwrap();
+    let (named, handle) = fs.create(dir, name.as_bytes(), new(Kind::File), Access::Write).await.unwrap();
+    fs.put(handle, Place::At(0), contents).await.unwrap();
     fs.flush(handle, None).await.unwrap();
     fs.release(handle);
-    named.stat.attr.ino
+    named.ino
 }
 
 pub fn new(kind: Kind) -> NewInode {

@@ -4,14 +4,12 @@ use std::rc::Rc;
 use std::time::Duration;
 
 use larkfs_base::{Bytes, Ino, MIB};
-use larkfs_fs::{
-    Access, Client, Handle, Kind, Lock, LockFamily, LockOwner, NewInode, Place, Result, Revocation, Saving,
-    SetAttr,
-};
+use larkfs_fs::{Access, Client, Handle, Kind, Lock, LockFamily, LockOwner, NewInode, Place, Result};
 use larkfs_node::{Config, Entry, Node, Settings, Verdict};
 use larkfs_world::{Computer, World};
 
 use crate::kernel::KeepingKernel;
+pub use crate::shorthand::Shorthand;
 
 /// Long enough for the council to end the lease of a node that it cannot hear.
 pub const LEASE_ENDS: Duration = Duration::from_secs(6);
@@ -194,41 +192,6 @@ pub fn manager_and_others(ws: &[Workstation], ino: Ino) -> (&Workstation, Vec<&W
     let replicas = ws[0].node.view().map().shard(ino.shard()).unwrap().replicas.clone();
     let manager = ws.iter().find(|it| it.node.view().replica() == replicas[0]).unwrap();
     (manager, ws.iter().filter(|it| !replicas.contains(&it.node.view().replica())).collect())
-}
-
-/// Calls with their usual arguments.
-pub trait Shorthand {
-    async fn put(&self, handle: Handle, place: Place, data: Bytes) -> Result<()>;
-    /// With `O_DSYNC`.
-    async fn put_now(&self, handle: Handle, place: Place, data: Bytes) -> Result<()>;
-    async fn mv(&self, dir: Ino, name: &[u8], new_dir: Ino, new_name: &[u8], replace: bool) -> Result<()>;
-    async fn rm(&self, dir: Ino, name: &[u8]) -> Result<()>;
-    /// With `O_WRONLY | O_TRUNC`.
-    async fn open_emptied(&self, ino: Ino) -> Result<Handle>;
-}
-
-impl Shorthand for Client {
-    async fn put(&self, handle: Handle, place: Place, data: Bytes) -> Result<()> {
-        self.write(handle, place, data, Revocation::Nothing, Saving::Later).await
-    }
-
-    async fn put_now(&self, handle: Handle, place: Place, data: Bytes) -> Result<()> {
-        self.write(handle, place, data, Revocation::Nothing, Saving::Now).await
-    }
-
-    async fn mv(&self, dir: Ino, name: &[u8], new_dir: Ino, new_name: &[u8], replace: bool) -> Result<()> {
-        self.rename(dir, name, new_dir, new_name, replace, None).await.map(drop)
-    }
-
-    async fn rm(&self, dir: Ino, name: &[u8]) -> Result<()> {
-        self.unlink(dir, name).await.map(drop)
-    }
-
-    async fn open_emptied(&self, ino: Ino) -> Result<Handle> {
-        let handle = self.open(ino, Access::Write).await?;
-        let emptied = self.setattr(ino, SetAttr { size: Some(0), ..SetAttr::default() }).await;
-        emptied.map(|_| handle).inspect_err(|_| self.release(handle))
-    }
 }
 
 /// As the kernel would: looks the name up, creates, writes and closes.

@@ -22,6 +22,7 @@ mod renames;
 mod repeated_recalls;
 mod rights;
 mod roll_calls;
+mod shorthand;
 mod situations;
 mod stores;
 mod times;

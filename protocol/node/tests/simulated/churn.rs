@@ -5,10 +5,11 @@ use std::rc::Rc;
 use std::time::Duration;
 
 use larkfs_base::{Bytes, Ino, KIB, MIB};
-use larkfs_client::{Access, Client, Error, Handle, Lookup, Place};
+use larkfs_fs::{Access, Client, Error, Handle, Place};
 use larkfs_map::Petition;
 
 use crate::cleaning::{on, small_studio};
+use crate::shorthand::Shorthand;
 use crate::studio::{Studio, empty_file, seconds};
 
 const DISK_BYTES: usize = 16 * MIB;
@@ -55,26 +56,26 @@ fn contents(number: usize, version: usize, bytes: usize) -> Bytes {
 }
 
 async fn open(client: &Client, number: usize) -> Handle {
-    let Lookup::Found(found) = client.lookup(Ino::ROOT, &name(number)).await.unwrap() else { panic!() };
-    client.open(found.stat.attr.ino, Access::Read).await.unwrap()
+    let Some(found) = client.lookup(Ino::ROOT, &name(number)).await.unwrap() else { panic!() };
+    client.open(found.ino, Access::Read).await.unwrap()
 }
 
 /// Saves as programs do: under a temporary name, which is then renamed over the old file.
 async fn replace(client: &Client, number: usize, data: Bytes) -> Result<(), Error> {
     let temporary = format!("temporary {number}").into_bytes();
-    let (_, file) = client.create(Ino::ROOT, &temporary, empty_file()).await?;
-    client.write(file, Place::At(0), data).await?;
+    let (_, file) = client.create(Ino::ROOT, &temporary, empty_file(), Access::Write).await?;
+    client.put(file, Place::At(0), data).await?;
     client.fsync(file).await?;
     client.release(file);
-    client.rename(Ino::ROOT, &temporary, Ino::ROOT, &name(number), true).await
+    client.mv(Ino::ROOT, &temporary, Ino::ROOT, &name(number), true).await
 }
 
 /// Writes a quarter of a file again, with the same bytes.
 async fn patch(client: &Client, number: usize, version: usize, bytes: usize) -> Result<(), Error> {
-    let Lookup::Found(found) = client.lookup(Ino::ROOT, &name(number)).await? else { panic!() };
-    let file = client.open(found.stat.attr.ino, Access::Write).await?;
+    let Some(found) = client.lookup(Ino::ROOT, &name(number)).await? else { panic!() };
+    let file = client.open(found.ino, Access::Write).await?;
     let offset = (number + version) % 4 * bytes / 4;
-    client.write(file, Place::At(offset as u64), contents(number, 0, bytes / 4)).await?;
+    client.put(file, Place::At(offset as u64), contents(number, 0, bytes / 4)).await?;
     client.fsync(file).await.map(|()| client.release(file))
 }
 
@@ -83,7 +84,7 @@ fn fill(studio: &Studio, case: Case) -> usize {
     let mut files = 0;
     // Small files are mirrored at first, and take less room once the cleaner has repacked them.
     for _round in 0..12 {
-        let usage = studio.node(0).client().statfs();
+        let usage = studio.node(0).fs().statfs();
         let free_goal = usage.total_bytes * (100 - case.percent_full) / 100;
         let more = (usage.free_bytes.saturating_sub(free_goal) / 2) as usize / case.file_bytes;
         on(studio, 0, async move |client| {
@@ -119,7 +120,7 @@ fn churn(studio: &Studio, case: Case, files: usize, writers: &[usize], meanwhile
     let start = |(first, &index): (usize, &usize)| {
         let (node, slowest, errors) = (studio.node(index), slowest.clone(), errors.clone());
         studio.computers[index].spawn(async move {
-            let (client, host) = (node.client(), node.view().host());
+            let (client, host) = (node.fs(), node.view().host());
             for (version, number) in
                 (1..=2).flat_map(|version| (first..files).step_by(WRITERS).map(move |it| (version, it)))
             {
@@ -308,8 +309,9 @@ fn a_file_that_the_managers_node_has_just_opened_or_made_is_kept_for_it() {
             if !is_made {
                 return open(&client, number).await;
             }
-            let (_, file) = client.create(Ino::ROOT, &name(number), empty_file()).await.unwrap();
-            client.write(file, Place::At(0), contents(number, 0, MIB)).await.unwrap();
+            let (_, file) =
+                client.create(Ino::ROOT, &name(number), empty_file(), Access::Write).await.unwrap();
+            client.put(file, Place::At(0), contents(number, 0, MIB)).await.unwrap();
             client.fsync(file).await.unwrap();
             file
         });
@@ -374,7 +376,7 @@ fn only_its_open_files_are_kept_for_a_node_that_dies_just_as_their_shard_moves()
 /// Three nodes whose disks are `percent` full, with the number of their files and the number that would fill them.
 fn three_with_old_files(percent: usize) -> (Studio, usize, usize) {
     let studio = small_studio(10, 3, 64 * MIB);
-    let room = studio.node(0).client().statfs().total_bytes as usize / MIB;
+    let room = studio.node(0).fs().statfs().total_bytes as usize / MIB;
     let files = room * percent / 100;
     save_files(&studio, 0, 0..files).unwrap();
     (studio, files, room)

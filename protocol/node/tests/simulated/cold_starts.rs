@@ -4,11 +4,12 @@ use std::cell::Cell;
 use std::rc::Rc;
 
 use larkfs_base::{Ino, MIB};
-use larkfs_client::{Client, Kind, Lookup, NewInode, Place};
+use larkfs_fs::{Access, Client, Kind, NewInode, Place};
 use larkfs_node::Verdict;
 
 use crate::cleaning::{on, small_studio, used_bytes};
 use crate::refounding::start;
+use crate::shorthand::Shorthand;
 use crate::studio::{Studio, contents, empty_file, seconds};
 
 const DIRS: usize = 6;
@@ -33,17 +34,17 @@ async fn change_names(
         let [(from, name), (to, new_name)] = [(); 2].map(|()| (dirs[pick(DIRS)], [b'a' + pick(NAMES) as u8]));
         let is_done = match pick(8) {
             0 => {
-                let made = client.create(from, &name, empty_file()).await;
+                let made = client.create(from, &name, empty_file(), Access::Write).await;
                 made.map(|(_, file)| (pick(4) > 0).then(|| client.release(file))).is_ok()
             }
             1 => client.make(from, &name, directory()).await.is_ok(),
             2 => client.unlink(from, &name).await.is_ok(),
-            3 => client.rmdir(from, &name).await.is_ok(),
+            3 => client.rmdir(from, &name, None).await.is_ok(),
             4 => match client.lookup(from, &name).await {
-                Ok(Lookup::Found(found)) => client.link(found.stat.attr.ino, to, &new_name).await.is_ok(),
+                Ok(Some(found)) => client.link(found.ino, to, &new_name).await.is_ok(),
                 _ => false,
             },
-            _ => client.rename(from, &name, to, &new_name, true).await.is_ok(),
+            _ => client.mv(from, &name, to, &new_name, true).await.is_ok(),
         };
         done.set(done.get() + u64::from(is_done));
     }
@@ -60,7 +61,7 @@ fn nothing_is_mended_whatever_users_and_managers_do_during_the_comparison() {
             let mut dirs = Vec::new();
             for number in 0..DIRS {
                 let made = client.make(Ino::ROOT, &[b'0' + number as u8], directory()).await;
-                dirs.push(made.unwrap().stat.attr.ino);
+                dirs.push(made.unwrap().ino);
             }
             dirs
         });
@@ -70,7 +71,7 @@ fn nothing_is_mended_whatever_users_and_managers_do_during_the_comparison() {
             for index in (0..nodes).chain(0..nodes) {
                 let mut random = random.fork();
                 let pick = move |count| random.usize(..count);
-                let work = change_names(studio.node(index).client(), dirs.clone(), pick, done.clone());
+                let work = change_names(studio.node(index).fs(), dirs.clone(), pick, done.clone());
                 drop(studio.computers[index].spawn(work));
             }
             let before = done.get();
@@ -94,10 +95,12 @@ fn a_full_cluster_that_starts_without_some_nodes_says_so_and_frees_what_is_delet
         let count = on(&studio, 0, async |client| {
             for number in 0u32.. {
                 let name = number.to_string();
-                let Ok((_, file)) = client.create(Ino::ROOT, name.as_bytes(), empty_file()).await else {
+                let Ok((_, file)) =
+                    client.create(Ino::ROOT, name.as_bytes(), empty_file(), Access::Write).await
+                else {
                     return number;
                 };
-                let written = client.write(file, Place::At(0), contents(&name, 2 * MIB)).await;
+                let written = client.put(file, Place::At(0), contents(&name, 2 * MIB)).await;
                 let saved = written.and(client.fsync(file).await);
                 client.release(file);
                 if saved.is_err() {

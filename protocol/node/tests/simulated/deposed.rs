@@ -1,9 +1,10 @@
 //! The operator's commands beside a manager that has been replaced, and has not heard of it.
 
 use larkfs_base::Ino;
-use larkfs_client::{Kind, NewInode};
+use larkfs_fs::{Kind, NewInode};
 use larkfs_operator::{Operator, Place};
 
+use crate::shorthand::Shorthand;
 use crate::studio::{Studio, empty_file, seconds};
 
 const NODES: usize = 10;
@@ -26,10 +27,10 @@ impl Scene {
             map.shard(ino.shard()).unwrap().replicas.iter().map(|it| studio.index_of(it.node)).collect()
         };
         let make = |number: usize| {
-            let client = studio.node(number % NODES).client();
+            let client = studio.node(number % NODES).fs();
             studio.finish(studio.computers[number % NODES].spawn(async move {
                 let directory = NewInode { kind: Kind::Directory, ..empty_file() };
-                client.make(Ino::ROOT, number.to_string().as_bytes(), directory).await.unwrap().stat.attr.ino
+                client.make(Ino::ROOT, number.to_string().as_bytes(), directory).await.unwrap().ino
             }))
         };
         let fits = |&dir: &Ino| {
@@ -49,12 +50,12 @@ impl Scene {
             .iter()
             .for_each(|&it| studio.world.cut(&studio.computers[scene.old], &studio.computers[it]));
         studio.run_for(seconds(1.0));
-        let (client, managed) = (studio.node(artist).client(), scene.shards_of_old_manager());
+        let (client, managed) = (studio.node(artist).fs(), scene.shards_of_old_manager());
         studio.finish(studio.computers[artist].spawn(async move {
             for name in [b"stays", b"moves"] {
                 client.make(dir, name, empty_file()).await.unwrap();
             }
-            client.rename(dir, b"moves", Ino::ROOT, b"moved", false).await.unwrap();
+            client.mv(dir, b"moves", Ino::ROOT, b"moved", false).await.unwrap();
         }));
         studio.run_for(seconds(3.0));
         assert_eq!(scene.shards_of_old_manager(), managed, "the old manager has heard of its successor");

@@ -4,7 +4,7 @@
 use std::ops::Range;
 
 use larkfs_base::Ino;
-use larkfs_client::{Kind, Lookup, NewInode};
+use larkfs_fs::{Kind, NewInode};
 use larkfs_host::rpc::Peer;
 use larkfs_map::Petition;
 use larkfs_store::Measure;
@@ -31,13 +31,13 @@ impl Case {
     /// Returns with the two switched off and put back.
     fn new(seed: u64, restored: [usize; 2], put_back: fn(&DiskImage) -> DiskImage) -> Case {
         let mut studio = Studio::up(seed, 3);
-        let client = studio.node(2).client();
+        let client = studio.node(2).fs();
         let folders = studio.finish(studio.computers[2].spawn(async move {
             let mut folders = Vec::new();
             for number in 0..FOLDERS {
                 let folder = NewInode { kind: Kind::Directory, ..empty_file() };
                 let made = client.make(Ino::ROOT, format!("shot {number}").as_bytes(), folder).await;
-                folders.push(made.unwrap().stat.attr.ino);
+                folders.push(made.unwrap().ino);
             }
             folders
         }));
@@ -53,7 +53,7 @@ impl Case {
         studio.stop(third);
         petition(&studio, 3, Petition::Forget(node)).unwrap();
         studio.wait_until_ok(3, seconds(120.0));
-        let (client, parents) = (studio.node(3).client(), folders.clone());
+        let (client, parents) = (studio.node(3).fs(), folders.clone());
         studio.finish(studio.computers[3].spawn(async move {
             for folder in parents {
                 client.make(folder, b"scene", empty_file()).await.unwrap();
@@ -80,11 +80,11 @@ impl Case {
 
     fn assert_scenes(&self, reader: usize) {
         for &folder in &self.folders {
-            let client = self.studio.node(reader).client();
+            let client = self.studio.node(reader).fs();
             let lookup = async move { client.lookup(folder, b"scene").await };
             let found = self.studio.computers[reader].spawn(lookup);
             self.studio.run_until(seconds(60.0), || found.is_ready());
-            assert!(matches!(found.take(), Some(Ok(Lookup::Found(_)))), "a scene is gone or out of reach");
+            assert!(matches!(found.take(), Some(Ok(Some(_)))), "a scene is gone or out of reach");
         }
     }
 }

@@ -1,7 +1,7 @@
 //! Managers that are replaced.
 
 use larkfs_base::Ino;
-use larkfs_client::SetAttr;
+use larkfs_fs::SetAttr;
 use larkfs_node::Verdict;
 
 use crate::studio::{Studio, seconds};
@@ -12,11 +12,11 @@ fn a_deposed_manager_does_not_show_what_its_own_last_proposal_has_replaced() {
     let old = studio.index_of(studio.map(0).shards[0].replicas[0].node);
     let (writer, other) = ((old + 1) % 5, (old + 2) % 5);
     let mode_seen_by = |index: usize| {
-        let client = studio.node(index).client();
-        studio.computers[index].spawn(async move { client.getattr(Ino::ROOT).await.unwrap().attr.mode })
+        let client = studio.node(index).fs();
+        studio.computers[index].spawn(async move { client.getattr(Ino::ROOT).await.unwrap().mode })
     };
     let chmod = |mode| {
-        let client = studio.node(writer).client();
+        let client = studio.node(writer).fs();
         let set = SetAttr { mode: Some(mode), ..SetAttr::default() };
         studio.computers[writer].spawn(async move { client.setattr(Ino::ROOT, set).await })
     };
@@ -150,8 +150,8 @@ fn a_directorys_size_lags_by_less_than_a_second_whatever_fails_after_a_change() 
         let manager = studio.index_of(studio.map(0).shards[0].replicas[0].node);
         let (writer, reader) = ((manager + 1) % 5, (manager + 2) % 5);
         let size_seen = || {
-            let client = studio.node(reader).client();
-            studio.computers[reader].spawn(async move { client.getattr(Ino::ROOT).await.unwrap().attr.size })
+            let client = studio.node(reader).fs();
+            studio.computers[reader].spawn(async move { client.getattr(Ino::ROOT).await.unwrap().size })
         };
         for change in 0..changes {
             studio.run_for(seconds(1.0));
@@ -175,7 +175,7 @@ fn a_reader_of_a_busy_directory_is_recalled_once_and_its_death_holds_up_no_save(
         (0..8).filter(|&index| !replicas.contains(&studio.node(index).view().replica())).collect();
     let (writer, reader, recalls) = (others[0], others[1], studio.count("manager_recalls"));
     for file in 0..10 {
-        let client = studio.node(reader).client();
+        let client = studio.node(reader).fs();
         studio
             .finish(studio.computers[reader].spawn(async move { client.getattr(Ino::ROOT).await.unwrap() }));
         studio.save(writer, &file.to_string(), 1);

@@ -39,7 +39,7 @@ fn read(studio: &Studio, snapshot: Epoch, name: &str) -> Option<Vec<u8>> {
 }
 
 fn remove(studio: &Studio, index: usize, name: &str) {
-    let (client, name) = (studio.node(index).client(), name.to_owned());
+    let (client, name) = (studio.node(index).fs(), name.to_owned());
     studio.finish(
         studio.computers[index]
             .spawn(async move { client.unlink(Ino::ROOT, name.as_bytes()).await.unwrap() }),
@@ -91,7 +91,7 @@ fn scheduled_history_makes_way_for_saves_and_pinned_history_does_not() {
     let history = studio.status(0).history;
     assert!(history.shortened_seconds_ago.is_some() && history.snapshots > 10, "{history:?}");
     assert!(history.scheduled_bytes > 10 * history.pinned_bytes && history.pinned_bytes > SCENE_BYTES as u64);
-    let client = studio.node(0).client();
+    let client = studio.node(0).fs();
     let free = studio.finish(studio.computers[0].spawn(async move { client.statfs() }));
     assert!(free.free_bytes > free.total_bytes / 10 * 8, "{free:?}");
     assert!(read(&studio, pinned, "scene0").unwrap() == contents("scene0", SCENE_BYTES));

@@ -22,6 +22,9 @@ mod retiring;
 mod rivals;
 mod room;
 mod scale;
+#[path = "../../../fs/tests/fs/shorthand.rs"]
+#[expect(dead_code, reason = "the client's own tests use the rest")]
+mod shorthand;
 mod sickness;
 mod snapshots_in_turn;
 mod status;

@@ -3,7 +3,7 @@
 use std::time::Duration;
 
 use larkfs_base::{Ino, KIB};
-use larkfs_client::{Error, Lookup, Refusal, XattrMode};
+use larkfs_fs::{Error, Refusal, XattrMode};
 use larkfs_host::rpc::last_words;
 use larkfs_meta::Submit;
 use larkfs_world::TURN_MAX;
@@ -28,7 +28,7 @@ fn a_change_that_crashes_each_of_its_managers_is_given_up_and_never_made() {
     studio.save(caller, "before", 10);
     // So that the crash comes before the change has left for the other replicas.
     studio.computers.iter().for_each(|computer| computer.set_link_rate(Some(100_000_000)));
-    let client = studio.node(caller).client();
+    let client = studio.node(caller).fs();
     let call = async move {
         client.setxattr(Ino::ROOT, b"user.poison", &[1; POISON_BYTES], XattrMode::Either).await
     };
@@ -68,7 +68,7 @@ fn a_change_that_crashes_each_of_its_managers_is_given_up_and_never_made() {
     }
     assert_eq!(outcome.take(), Some(Err(Error::Refused(Refusal::Unanswerable))));
     assert!(crashes <= 7, "{crashes} crashes");
-    let client = studio.node(caller).client();
+    let client = studio.node(caller).fs();
     let names =
         studio.finish(studio.computers[caller].spawn(async move { client.listxattr(Ino::ROOT).await }));
     assert_eq!(names, Ok(Vec::new()));
@@ -96,7 +96,7 @@ fn a_change_that_managers_panic_over_is_given_up_after_two_of_them() {
                 }
             });
         }
-        let client = studio.node(caller).client();
+        let client = studio.node(caller).fs();
         let call = async move { client.setxattr(Ino::ROOT, b"user.poison", b"1", XattrMode::Either).await };
         let outcome = studio.finish(studio.computers[caller].spawn(call));
         studio.run_for(seconds(1.0));
@@ -116,15 +116,12 @@ fn a_manager_that_waits_for_cold_metadata_keeps_its_lease_and_its_shard() {
 fn wait_for_cold_metadata(seed: u64) {
     let studio = Studio::up(seed, 8);
     let (keepers, caller) = keepers_and_outsider(&studio);
-    let client = studio.node(keepers[0]).client();
+    let client = studio.node(keepers[0]).fs();
     studio.finish(studio.computers[keepers[0]].spawn(async move {
         // More than the database's own cache holds.
         for number in 0..250 {
             let file = client.make(Ino::ROOT, format!("{number}").as_bytes(), empty_file()).await.unwrap();
-            client
-                .setxattr(file.stat.attr.ino, b"user.notes", &[1; 60 * KIB], XattrMode::Create)
-                .await
-                .unwrap();
+            client.setxattr(file.ino, b"user.notes", &[1; 60 * KIB], XattrMode::Create).await.unwrap();
         }
     }));
     // After a checkpoint and a restart, the records are only on the disks.
@@ -140,14 +137,14 @@ fn wait_for_cold_metadata(seed: u64) {
     let leases =
         || studio.running().map(|node| node.view().valid_lease().map(|lease| lease.id)).collect::<Vec<_>>();
     let (leases_before, terms, taken) = (leases(), studio.count("manager_terms"), studio.stopwatch());
-    let client = studio.node(caller).client();
+    let client = studio.node(caller).fs();
     let lookup = async move { client.lookup(Ino::ROOT, b"40").await };
     let found = studio.computers[caller].spawn(lookup);
     assert!(studio.run_until(seconds(60.0), || {
         assert_eq!(leases(), leases_before);
         found.is_ready()
     }));
-    assert!(matches!(found.take(), Some(Ok(Lookup::Found(_)))));
+    assert!(matches!(found.take(), Some(Ok(Some(_)))));
     assert!(studio.computers.iter().all(|computer| computer.longest_turn() < TURN_MAX));
     assert!(taken() > seconds(1.0), "the file should have been cold");
     assert_eq!(studio.count("manager_terms"), terms);

@@ -5,7 +5,7 @@ use std::num::NonZeroU64;
 use std::ops::Range;
 
 use larkfs_base::{Ino, KIB, MIB, ShardId};
-use larkfs_client::{Access, Client, Kind, Lookup, NewInode, Place as WritePlace};
+use larkfs_fs::{Access, Client, Kind, NewInode, Place as WritePlace};
 use larkfs_map::Petition;
 use larkfs_node::Verdict;
 use larkfs_operator::{Condition, Place};
@@ -18,25 +18,26 @@ use crate::refounding::{
     supervise,
 };
 use crate::retiring::petition;
+use crate::shorthand::Shorthand;
 use crate::studio::{Studio, contents, empty_file, seconds};
 
 const FILE_BYTES: usize = 200;
 
 fn on_first<T: 'static>(studio: &Studio, work: impl AsyncFnOnce(Client) -> T + 'static) -> T {
-    let client = studio.node(0).client();
+    let client = studio.node(0).fs();
     studio.finish(studio.computers[0].spawn(async move { work(client).await }))
 }
 
 async fn make_directory(client: &Client, dir: Ino, name: &str) -> Ino {
     let directory = NewInode { kind: Kind::Directory, ..empty_file() };
-    client.make(dir, name.as_bytes(), directory).await.unwrap().stat.attr.ino
+    client.make(dir, name.as_bytes(), directory).await.unwrap().ino
 }
 
 /// Its contents go by its number, whatever it is called.
 async fn save(client: &Client, dir: Ino, name: &str, len: usize) -> Ino {
-    let (made, file) = client.create(dir, name.as_bytes(), empty_file()).await.unwrap();
-    let ino = made.stat.attr.ino;
-    client.write(file, WritePlace::At(0), contents(&ino.to_string(), len)).await.unwrap();
+    let (made, file) = client.create(dir, name.as_bytes(), empty_file(), Access::Write).await.unwrap();
+    let ino = made.ino;
+    client.put(file, WritePlace::At(0), contents(&ino.to_string(), len)).await.unwrap();
     client.fsync(file).await.unwrap();
     client.release(file);
     ino
@@ -65,10 +66,10 @@ fn tree(studio: &Studio) -> BTreeMap<Ino, Vec<String>> {
                 next = operator.remove_dangling(place).await.unwrap().next;
             }
             for name in names_in(&client, dir).await {
-                let Ok(Lookup::Found(found)) = client.lookup(dir, name.as_bytes()).await else {
+                let Ok(Some(found)) = client.lookup(dir, name.as_bytes()).await else {
                     panic!("{path}/{name}")
                 };
-                let (attr, path) = (found.stat.attr, format!("{path}/{name}"));
+                let (attr, path) = (found, format!("{path}/{name}"));
                 let is_directory = attr.kind == Kind::Directory;
                 if is_directory {
                     assert_eq!(attr.parent, dir, "{path} has another parent");
@@ -138,7 +139,7 @@ fn whatever_is_moved_between_backups_keeps_a_name_and_a_true_link_count() {
                         let _or_is_a_directory =
                             client.link(ino, to, format!("{name} again").as_bytes()).await;
                     }
-                    client.rename(from, name.as_bytes(), to, name.as_bytes(), true).await.is_ok()
+                    client.mv(from, name.as_bytes(), to, name.as_bytes(), true).await.is_ok()
                 });
                 *at = if is_moved { to } else { from };
             }
@@ -169,14 +170,14 @@ fn directories_that_backups_have_put_inside_each_other_go_where_only_root_can_en
     let ino = on_first(studio, async move |client| {
         let trap = NewInode { kind: Kind::Directory, mode: 0o700, uid: 1000, ..empty_file() };
         client.make(Ino::ROOT, b"lost+found", trap).await.unwrap();
-        client.rename(Ino::ROOT, b"second", first, b"second", true).await.unwrap();
+        client.mv(Ino::ROOT, b"second", first, b"second", true).await.unwrap();
         save(&client, second, "scene", FILE_BYTES).await
     });
     studio.run_for(seconds(1.0));
     let earlier = back_up_at_once(studio);
     on_first(studio, async move |client| {
-        client.rename(first, b"second", home, b"second", true).await.unwrap();
-        client.rename(Ino::ROOT, b"first", second, b"first", true).await.unwrap();
+        client.mv(first, b"second", home, b"second", true).await.unwrap();
+        client.mv(Ino::ROOT, b"first", second, b"first", true).await.unwrap();
     });
     studio.run_for(seconds(1.0));
     let backups = mix(studio, first.shard(), &earlier, back_up_at_once(studio));
@@ -194,8 +195,7 @@ fn a_file_with_both_names_outlives_the_removal_of_one_after_snapshots_of_differe
     let ino = on_first(&studio, async move |client| save(&client, dir, "scene", FILE_BYTES).await);
     studio.run_for(seconds(1.0));
     let earlier = snapshot_at_once(&studio);
-    on_first(&studio, async move |client| client.rename(dir, b"scene", Ino::ROOT, b"scene", true).await)
-        .unwrap();
+    on_first(&studio, async move |client| client.mv(dir, b"scene", Ino::ROOT, b"scene", true).await).unwrap();
     studio.run_for(seconds(1.0));
     let snapshots = mix(&studio, dir.shard(), &earlier, snapshot_at_once(&studio));
     (0..12).for_each(|index| studio.lose_power(index));
@@ -222,7 +222,7 @@ fn nothing_is_mended_after_a_power_cut_however_busily_names_change() {
         (0..5).for_each(|index| studio.lose_power(index));
         (0..5).for_each(|index| start(&studio, index));
         for index in 0..5 {
-            let (client, dirs) = (studio.node(index).client(), dirs.clone());
+            let (client, dirs) = (studio.node(index).fs(), dirs.clone());
             drop(studio.computers[index].spawn(async move {
                 let name = format!("{round} {index}");
                 match index % 2 {
@@ -230,7 +230,7 @@ fn nothing_is_mended_after_a_power_cut_however_busily_names_change() {
                     _ => make_directory(&client, dirs[0], &name).await,
                 };
                 for (&from, &to) in dirs.iter().cycle().zip(dirs.iter().cycle().skip(1)) {
-                    client.rename(from, name.as_bytes(), to, name.as_bytes(), true).await.unwrap();
+                    client.mv(from, name.as_bytes(), to, name.as_bytes(), true).await.unwrap();
                 }
             }));
         }
@@ -625,10 +625,10 @@ fn machines_that_were_all_rolled_back_by_snapshots_give_no_old_answer() {
         (0..3).for_each(|index| start(&studio, index));
         on_first(&studio, async |client| client.lookup(Ino::ROOT, b"scene").await).unwrap()
     };
-    assert_eq!(start_three_and_look(), Lookup::Absent);
+    assert_eq!(start_three_and_look(), None);
     (3..5).for_each(|index| start(&studio, index));
     studio.wait_until_ok(0, seconds(60.0));
     studio.save(3, "scene", KIB);
     (0..5).for_each(|index| studio.lose_power(index));
-    assert_ne!(start_three_and_look(), Lookup::Absent, "the answer is old");
+    assert_ne!(start_three_and_look(), None, "the answer is old");
 }

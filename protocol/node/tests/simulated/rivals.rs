@@ -1,7 +1,6 @@
 //! Several operators accept a loss at once, or each on one side of a dead switch.
 
 use larkfs_base::{Ino, KIB};
-use larkfs_client::Lookup;
 use larkfs_map::Petition;
 use larkfs_node::{Entry, Verdict, refound};
 
@@ -32,12 +31,12 @@ fn make(studio: &Studio, index: usize, name: &'static str) {
 fn has(studio: &Studio, index: usize, name: &'static str) -> bool {
     let client = client_of(studio, index);
     let lookup = async move { client.lookup(Ino::ROOT, name.as_bytes()).await };
-    matches!(studio.computers[index].run_within(seconds(60.0), lookup), Some(Ok(Lookup::Found(_))))
+    matches!(studio.computers[index].run_within(seconds(60.0), lookup), Some(Ok(Some(_))))
 }
 
-fn client_of(studio: &Studio, index: usize) -> larkfs_client::Client {
+fn client_of(studio: &Studio, index: usize) -> larkfs_fs::Client {
     let address = studio.computers[index].address();
-    studio.running().find(|node| node.view().rpc().address() == address).expect("the node is not up").client()
+    studio.running().find(|node| node.view().rpc().address() == address).expect("the node is not up").fs()
 }
 
 /// The council is on the larger side, on the smaller, or on neither.

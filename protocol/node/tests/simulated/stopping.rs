@@ -1,10 +1,11 @@
 //! `larkfs stop --all`.
 
 use larkfs_base::{Ino, MIB};
-use larkfs_client::Place;
+use larkfs_fs::{Access, Place};
 use larkfs_operator::Stopped;
 use larkfs_world::Outcome;
 
+use crate::shorthand::Shorthand;
 use crate::studio::{Studio, contents, empty_file, seconds};
 
 const UNSAVED_BYTES: usize = 8 * MIB;
@@ -12,11 +13,11 @@ const UNSAVED_BYTES: usize = 8 * MIB;
 /// The last node has unsaved writes, and a link that takes far longer to save them than the others take to stop.
 fn studio_with_slow_writer() -> Studio {
     let studio = Studio::up(3, 7);
-    let fs = studio.node(6).client();
+    let fs = studio.node(6).fs();
     studio.computers[6].set_link_rate(Some(8_000_000));
     studio.finish(studio.computers[6].spawn(async move {
-        let (_, file) = fs.create(Ino::ROOT, b"scene", empty_file()).await.unwrap();
-        fs.write(file, Place::At(0), contents("scene", UNSAVED_BYTES)).await.unwrap();
+        let (_, file) = fs.create(Ino::ROOT, b"scene", empty_file(), Access::Write).await.unwrap();
+        fs.put(file, Place::At(0), contents("scene", UNSAVED_BYTES)).await.unwrap();
     }));
     studio
 }

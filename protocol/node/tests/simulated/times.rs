@@ -1,18 +1,19 @@
 //! The times of a file that several nodes change.
 
 use larkfs_base::{Ino, Timestamp};
-use larkfs_client::{Place, SetAttr};
+use larkfs_fs::{Access, Place, SetAttr};
 
+use crate::shorthand::Shorthand;
 use crate::studio::{Studio, contents, empty_file, seconds};
 
 fn change_time(studio: &Studio, index: usize, ino: Ino) -> Timestamp {
-    let client = studio.node(index).client();
-    studio.finish(studio.computers[index].spawn(async move { client.getattr(ino).await.unwrap().attr.ctime }))
+    let client = studio.node(index).fs();
+    studio.finish(studio.computers[index].spawn(async move { client.getattr(ino).await.unwrap().ctime }))
 }
 
 /// Returns the file's change time after that.
 fn change_mode(studio: &Studio, index: usize, ino: Ino) -> Timestamp {
-    let (client, set) = (studio.node(index).client(), SetAttr { mode: Some(0o700), ..SetAttr::default() });
+    let (client, set) = (studio.node(index).fs(), SetAttr { mode: Some(0o700), ..SetAttr::default() });
     studio.finish(studio.computers[index].spawn(async move { client.setattr(ino, set).await })).unwrap();
     change_time(studio, index, ino)
 }
@@ -22,13 +23,13 @@ fn a_save_that_was_held_up_does_not_turn_the_change_time_back() {
     let studio = Studio::up(1, 8);
     let replicas = studio.map(0).shards[0].replicas.clone();
     let writer = (0..8).find(|&index| !replicas.contains(&studio.node(index).view().replica())).unwrap();
-    let (client, other) = (studio.node(writer).client(), (writer + 1) % 8);
+    let (client, other) = (studio.node(writer).fs(), (writer + 1) % 8);
     let (named, file) = studio.finish(studio.computers[writer].spawn(async move {
-        let (named, file) = client.create(Ino::ROOT, b"scene", empty_file()).await.unwrap();
-        client.write(file, Place::At(0), contents("scene", 5)).await.unwrap();
+        let (named, file) = client.create(Ino::ROOT, b"scene", empty_file(), Access::Write).await.unwrap();
+        client.put(file, Place::At(0), contents("scene", 5)).await.unwrap();
         (named, file)
     }));
-    let ino = named.stat.attr.ino;
+    let ino = named.ino;
     // This takes the writer's token, so the next change need not wait for the writer.
     change_mode(&studio, other, ino);
 
@@ -36,7 +37,7 @@ fn a_save_that_was_held_up_does_not_turn_the_change_time_back() {
     for to in (0..8).filter(|&to| to != writer) {
         studio.world.cut_one_way(&studio.computers[writer], &studio.computers[to]);
     }
-    let client = studio.node(writer).client();
+    let client = studio.node(writer).fs();
     let saved = studio.computers[writer].spawn(async move { client.fsync(file).await });
     studio.run_for(seconds(0.3));
     let before = change_mode(&studio, other, ino);
