@@ -225,7 +225,9 @@ impl Writer {
         let saved = if is_unwritten { Ok(()) } else { self.flush(handle).await };
         opened.file().await_loss_told().await;
         opened.check().and(saved)?;
-        if self.asks_about_others(&opened) {
+        let is_creator =
+            is_unwritten && opened.access.can_write() && opened.file().tenure.permits(WriteMode::Write);
+        if !is_creator && self.asks_about_others(&opened) {
             self.session.amend_marks(opened.file().ino, Marking::Report).await?;
         }
         Ok(())
