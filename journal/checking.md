@@ -1205,3 +1205,13 @@ Verdict: sound. Each needs the option or its code. The drills and the differenti
   The other looser row is accepted, since a fault may turn a wait into a clear error.
 - `the_new_mount_breaks_no_promise_under_the_model_of_linux` failed on seed 46 as soon as it was written. The seeds were kept, and that one failure is listed as B18.
 - **Not checked by anybody else:** the drill of the recovery guide now lets files of a shard with no copy vanish unnamed in `most_dead`. It was not run after that change.
+
+## The core's tests on the new client
+The tests of `protocol/node` and of upgrades ran on the old client only by habit. With the same seeds and limits, 321 of 322 passed on the new one at once.
+`slow_disks_on_400_seeds` failed, and was right to. A create brings the Write token, and every grant first struck the dead manager's lease off the roll, which was one more commit in a row: 12.9 s where 12 are allowed, with syncs of 1.5 s.
+A file that is still as it was created now needs none. My first guess was the `fsync`, which did ask the manager needlessly, but cost this test nothing.
+
+| Test | Change | Verdict |
+|---|---|---|
+| `nor_does_a_long_read_of_data_that_has_moved`, and the last two reads of `lost_data.rs` that used a long read | The new client has no read in parts. They make plain reads, and expect the same bytes and the same error. | |
+| `no_message_has_changed_under_this_wire_version`, `no_record_has_changed_under_this_disk_version` | Both became `no_layout_of_a_released_level_has_changed`, which pins what is stored and what is sent. | |

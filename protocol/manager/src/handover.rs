@@ -5,7 +5,9 @@
 //! then recalls [`Token::Map`] as any change recalls what it makes false.
 
 use larkfs_base::{Ino, LeaseId};
-use larkfs_meta::{Basis, Change, Done, Handover, Marking, Redirect, Refusal, Submit, Token, WriteMode};
+use larkfs_meta::{
+    Attr, Basis, Change, Done, Handover, Marking, Redirect, Refusal, Submit, Token, WriteMode,
+};
 use larkfs_shard::{Draft, Receipt, State};
 
 use crate::Manager;
@@ -54,6 +56,25 @@ impl Manager {
                 return Ok(turn);
             }
         }
+    }
+
+    /// No absentee has pages of a file that is still as it was created, nor writes to it, so none need be struck off first.
+    async fn make_way_for_creator(
+        &self,
+        created: &Attr,
+        creator: LeaseId,
+        mode: WriteMode,
+    ) -> Result<Visit<'_>, Redirect> {
+        let ino = created.ino;
+        let turn = self.write_tokens.take_turn(ino, Some(creator)).await;
+        let is_untouched = |state: State<'_>| {
+            state.attr(ino).as_ref() == Ok(created) && state.marks(ino).all(|it| it == creator)
+        };
+        if self.tip(is_untouched).await && self.rivals(ino, creator, mode).is_empty() {
+            return Ok(turn);
+        }
+        drop(turn);
+        self.make_way_for_writer(ino, creator, mode).await
     }
 
     fn rivals(&self, ino: Ino, asker: LeaseId, mode: WriteMode) -> Holders {
@@ -119,7 +140,7 @@ impl Manager {
             Handover::Take(mode) => {
                 // A file that is being created has no number to take a turn by.
                 if turn.is_none() {
-                    *turn = Some(self.make_way_for_writer(ino, lease, mode).await?);
+                    *turn = Some(self.make_way_for_creator(attr, lease, mode).await?);
                 }
                 let (basis, is_anew) = (Basis { version: attr.version, mode }, attr.size == 0);
                 return Ok(self.grant_if_marked(ino, lease, Some(basis), Grant { mode, is_anew }).await);
