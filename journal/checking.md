@@ -1204,7 +1204,17 @@ Verdict: sound. Each needs the option or its code. The drills and the differenti
   AIO's new `EAGAIN` needs no fault, and the contract allows no such error. And `absent_guard.py frozen_with_the_reserve_too` is marked `gone`, although a node and its keeper can still freeze together.
   The other looser row is accepted, since a fault may turn a wait into a clear error.
 - `the_new_mount_breaks_no_promise_under_the_model_of_linux` failed on seed 46 as soon as it was written. The seeds were kept, and that one failure is listed as B18.
-- **Not checked by anybody else:** the drill of the recovery guide now lets files of a shard with no copy vanish unnamed in `most_dead`. It was not run after that change.
+- The drill of the recovery guide was changed to let files of a shard with no copy vanish unnamed in `most_dead`. A second person's verdict: the reason was right, but **the change was too loose**, since any file could then vanish once one shard had no copy.
+  Its replacement is sound: the command now says when the root's names are lost, and only then is a directory that is missing from the root excused.
+- A second person has read each of the 67 cases that `lab/bugs/on-new-mount` marked `contract` or `gone`. The marks were true of 61.
+
+  | Cases | Verdict |
+  |---|---|
+  | `absent_guard.py`: `and_the_reserve_too`, `guard_is_killed_during_a_pause`, `frozen_with_the_reserve_too` | Not gone: the keeper stands where the reserve stood. They now strike it. The first two pass, with the script in systemd's place. The third shows W4, as on the old mount. |
+  | The other cases that strike "both" | They strike the node and its errands, and never the keeper. So they show that the keeper survives what hits the node's children, and no more. |
+  | `held_by_another_mount`, `receiver_sees_only_another_mount`, `first_process_of_a_container.py` | They need no tracing, and pass as they are. |
+  | `old_paths.py slow_repair` | Change 4, if "away" lasts until the node has caught up. Here a held listing keeps it from that for seconds after its return. |
+  | `killed_with_a_new_guard`, and the old form of `guard_is_killed_during_a_pause` | Outside the package, nothing replaces a keeper that is killed while its node is dead or paused. That is what is left of W4, with two processes where there were three. It is judged no likelier: a paused machine or a killed control group strikes all of them alike, and `pkill larkfs` and the killer of programs that lack memory spare the keeper. |
 
 ## The core's tests on the new client
 The tests of `protocol/node` and of upgrades ran on the old client only by habit. With the same seeds and limits, 321 of 322 passed on the new one at once.
@@ -1213,5 +1223,5 @@ A file that is still as it was created now needs none. My first guess was the `f
 
 | Test | Change | Verdict |
 |---|---|---|
-| `nor_does_a_long_read_of_data_that_has_moved`, and the last two reads of `lost_data.rs` that used a long read | The new client has no read in parts. They make plain reads, and expect the same bytes and the same error. | |
-| `no_message_has_changed_under_this_wire_version`, `no_record_has_changed_under_this_disk_version` | Both became `no_layout_of_a_released_level_has_changed`, which pins what is stored and what is sent. | |
+| `nor_does_a_long_read_of_data_that_has_moved`, and the last two reads of `lost_data.rs` that used a long read | The new client has no read in parts. They make plain reads, and expect the same bytes and the same error. | Sound, by a second person, who read every changed assertion. No limit or seed has changed. |
+| `no_message_has_changed_under_this_wire_version`, `no_record_has_changed_under_this_disk_version` | Both became `no_layout_of_a_released_level_has_changed`, which pins what is stored and what is sent. | Sound, by a second person. It can no longer be recorded anew, which is stricter. |

@@ -118,7 +118,31 @@ def both_are_killed(cluster, a, b, c):
     return killed_with_its_guard(cluster, a, b, False)
 
 
+def keeper(cluster):
+    return int((cluster.disk(0) / "data/keeper").read_text().split()[0])
+
+
+def keeper_is_killed_under_systemd(cluster, a, b, fault):
+    """This script stands in for systemd: it starts a keeper for the node's connection, and another when that is killed."""
+    listener, path = socket.socket(socket.AF_UNIX, socket.SOCK_SEQPACKET), f"{cluster.home}/keeper{fault}"
+    listener.bind(path), listener.listen(), listener.settimeout(10)
+    cluster.stop(0), cluster.start(0, env={"LARKFS_KEEPER_SOCKET": path})
+    cluster.wait(lambda: cluster.is_mounted(0) and cluster.is_ok())
+    os.kill(keeper(cluster), signal.SIGKILL)
+    connection = listener.accept()[0]
+    start = lambda: subprocess.Popen("LISTEN_PID=$$ LISTEN_FDS=1 exec larkfs keeper 3<&0 </dev/null", shell=True, stdin=connection)
+    first = start()
+    assert cluster.wait(lambda: keeper(cluster) == first.pid and cluster.is_ok())
+    programs = lookers(f"{a}{fault}", f"{b}{fault}")
+    cluster.signal(0, fault), first.kill(), first.wait(), start()
+    change(f"{b}{fault}"), [it.go() for it in programs], time.sleep(1)
+    cluster.start(0) if fault == signal.SIGKILL else cluster.signal(0, signal.SIGCONT)
+    return verdict(programs)
+
+
 def and_the_reserve_too(cluster, a, b, c):
+    if common.IS_NEW_MOUNT:
+        return keeper_is_killed_under_systemd(cluster, a, b, signal.SIGKILL)
     return killed_with_its_guard(cluster, a, b, True)
 
 
@@ -172,6 +196,9 @@ def a_frozen_guard_stops_no_other_work(cluster, a, b, c):
 
 def guard_is_killed_during_a_pause(cluster, a, b, c):
     """Once before its deadline, and once while it is holding programs for a dirty page."""
+    if common.IS_NEW_MOUNT:
+        return keeper_is_killed_under_systemd(cluster, a, b, signal.SIGSTOP)
+
     def store(path):
         map = Map(os.open(path, os.O_RDWR), PAGE)
         map.load(0, 1), time.sleep(0.5), map.store(0, b"s")
@@ -188,6 +215,11 @@ def guard_is_killed_during_a_pause(cluster, a, b, c):
 def frozen_with_the_reserve_too(cluster, a, b, c):
     """As in a paused virtual machine whose programs are the first to run again. The reserve is known by its hold."""
     programs, frozen = lookers(a, b), [cluster.processes[0].pid, *guards(cluster)]
+    if common.IS_NEW_MOUNT:
+        frozen.append(keeper(cluster))
+        [os.kill(it, signal.SIGSTOP) for it in frozen], change(b), [it.go() for it in programs], time.sleep(1)
+        [os.kill(it, signal.SIGCONT) for it in frozen]
+        return verdict(programs)
     [os.kill(it, signal.SIGSTOP) for it in frozen]
     if not (tracer := cluster.wait(lambda: int(state(programs[1].pid, "TracerPid")), 10)):
         raise TimeoutError("there is no reserve")
