@@ -124,8 +124,8 @@ impl Program {
             scopeguard::defer!(self.linux.vfs().iter().for_each(|vfs| vfs.releasedir(fh)));
             let (mut names, mut offset) = (Vec::new(), 0);
             loop {
-                let read = thread
-                    .ask(async |vfs, origin| vfs.readdir(origin, fh, offset, ENTRIES_PER_READDIR).await);
+                let read =
+                    thread.ask(async |vfs, _| vfs.readdir(fh, offset, ENTRIES_PER_READDIR, |_| true).await);
                 let entries = read.await?;
                 let Some(last) = entries.last() else { return Ok(names) };
                 offset = last.next;

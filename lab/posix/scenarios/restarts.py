@@ -31,6 +31,19 @@ def descriptors_mappings_directories_and_locks_outlive_a_crash_of_their_node(a, 
 
 
 @scenario
+def a_listing_goes_on_after_a_crash_though_the_names_that_it_has_given_are_gone(a, b, *_):
+    names = [f"{number:03}".ljust(255, "x") for number in range(300)]
+    for name in names:
+        (a / name).touch()
+    with os.scandir(b) as listing:
+        seen = [next(listing).name for _ in range(150)]
+        with down(1, by="kill"):
+            for name in seen:
+                (a / name).unlink()
+        equal(seen + [it.name for it in listing], names)
+
+
+@scenario
 def what_changes_while_a_node_is_dead_is_seen_through_its_old_descriptors(a, b, *_):
     sh("printf old > f; printf old > replaced", a)
     with Actor(b, "f, kept = os.open('f', O_RDONLY), os.open('replaced', O_RDONLY)") as job:

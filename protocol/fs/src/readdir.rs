@@ -155,6 +155,14 @@ impl Listings {
         self.dirs.borrow_mut().insert(handle, Rc::new(RefCell::new(open)));
     }
 
+    /// For a handle of an earlier process. No other offset that it has given out may come to mean another name.
+    pub fn add_offset(&self, handle: Handle, offset: u64, name: &[u8]) {
+        if let Some(mut open) = self.dirs.borrow().get(&handle).map(|open| open.borrow_mut()) {
+            open.last_reply.extend(Name::new(name).map(|name| (offset, name)));
+            open.trail_start = open.trail_start.max(offset + 2 * TRAIL_BYTES_MAX as u64);
+        }
+    }
+
     pub async fn readdir(&self, handle: Handle, offset: u64, limit: usize) -> Result<Vec<DirEntry>> {
         let open = self.dirs.borrow().get(&handle).cloned().ok_or(Error::BadHandle)?;
         let dir = open.borrow().dir.file.ino;

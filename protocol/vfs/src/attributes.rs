@@ -33,7 +33,7 @@ impl Vfs {
                 timeout: Duration::ZERO,
             });
         }
-        self.moves.await_before_retry(&self.host, origin.thread).await;
+        self.await_before_retry(origin).await;
         let mut attr = self.present_attr(vnode).await?;
         fh.and_then(|_| self.pages.of(vnode)).inspect(|pages| pages.padding.note_reader(origin.thread));
         if attr.kind == Kind::Directory {
@@ -106,7 +106,7 @@ impl Vfs {
 
     async fn attr_for(&self, errand: Errand, vnode: Vnode) -> Result<Attr> {
         if let Errand::Refresh(_, attr) = errand {
-            return Ok(*attr);
+            return Ok(self.before_unlinks(vnode, *attr));
         }
         let attr = match self.vnodes.with(vnode, |known| known.kind) {
             Some(kind) => Attr::blank(vnode.ino(), kind),

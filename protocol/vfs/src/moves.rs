@@ -7,19 +7,21 @@
 //! A manager announces each move before the `rename` returns. A move that this node has missed shows in the directory's
 //! attributes, and those of the latest directories are looked at after each new lease.
 
-use std::cell::{Cell, RefCell};
+use std::cell::RefCell;
 use std::collections::BTreeMap;
 use std::rc::Rc;
 use std::time::Duration;
 
 use futures::{StreamExt, stream};
-use larkfs_base::Ino;
+use larkfs_base::{Ino, Instant};
 use larkfs_fs::{Attr, Kind, Name};
-use larkfs_host::{Host, Signal};
+use larkfs_host::Signal;
 
 use crate::errands::Errand;
 use crate::ids::{ErrandId, Vnode};
+use crate::kernel::SystemCall;
 use crate::pages::STUCK_AFTER;
+use crate::types::Origin;
 use crate::vfs::Vfs;
 use crate::vnodes::{Place, Role};
 
@@ -32,6 +34,7 @@ const LOOKS_AT_ONCE: usize = 32;
 const TRIES_MAX: u32 = 16;
 const FIRST_PAUSE: Duration = Duration::from_millis(1);
 const STANDOFF_TIME: Duration = Duration::from_millis(100);
+const STANDOFF_LOOK_INTERVAL: Duration = Duration::from_millis(5);
 const RETRY_WAIT_MAX: Duration = Duration::from_secs(1);
 const PATH_NAMES_MAX: usize = 2048;
 const NAMES_PER_STEP: usize = 1024;
@@ -42,8 +45,8 @@ pub(crate) struct Moves {
     followed: RefCell<BTreeMap<Vnode, bool>>,
     /// Those whose movers have yet to be answered.
     awaited: RefCell<Vec<Vnode>>,
-    /// The directory that this node is itself moving to another parent.
-    own: Cell<Option<Vnode>>,
+    /// The directories that programs here are moving or removing, and since when.
+    own: RefCell<Vec<(Ino, Instant)>>,
     /// The threads whose own lookups may have failed to move one of them.
     finders: RefCell<BTreeMap<u32, Vnode>>,
     ended: Signal,
@@ -54,34 +57,10 @@ impl Moves {
         self.followed.borrow().contains_key(&dir)
     }
 
-    /// Lasts for one `rename` between two directories. The kernel makes no other such move meanwhile.
-    pub fn begin_own(&self, dir: Vnode) -> impl Drop {
-        self.own.set(Some(dir));
-        scopeguard::guard((), |()| self.own.set(None))
-    }
-
-    /// For the mover. It does not wait long behind a move by this node, which may be waiting for its node in the same way.
-    pub async fn followed(&self, host: &Host, dir: Vnode) {
-        self.awaited.borrow_mut().push(dir);
-        scopeguard::defer!(self.awaited.borrow_mut().retain(|&it| it != dir));
-        self.ended.notify();
-        let mut own = self.own.get();
-        while host.timeout(STANDOFF_TIME, self.ended.wait_until(|| !self.is_following(dir))).await.is_err()
-            && std::mem::replace(&mut own, self.own.get()).is_none_or(|it| own != Some(it))
-        {}
-    }
-
     /// Returns whether the directory is being followed.
     pub fn note_finder(&self, dir: Vnode, thread: u32) -> bool {
         self.finders.borrow_mut().extend(self.is_following(dir).then_some((thread, dir)));
         self.is_following(dir)
-    }
-
-    /// If a walk has failed to move a directory, Linux repeats it only once. So that waits, before it takes any lock.
-    pub async fn await_before_retry(&self, host: &Host, thread: u32) {
-        let Some(dir) = self.finders.borrow_mut().remove(&thread) else { return };
-        let _or_it_has_a_lock =
-            host.timeout(RETRY_WAIT_MAX, self.ended.wait_until(|| !self.is_following(dir))).await;
     }
 
     /// For a program here, which may have a lock that the move needs.
@@ -95,6 +74,56 @@ impl Vfs {
     pub(crate) fn is_directory(&self, vnode: Vnode) -> bool {
         self.vnodes.get(vnode, |it| it.kind == Some(Kind::Directory) && it.role == Role::Current)
             == Some(true)
+    }
+
+    /// Lasts for a `rename` or `rmdir`. If that is of a directory, it keeps the kernel's locks until the other machines
+    /// have followed.
+    pub(crate) fn begin_own_move(&self, found: Option<Vnode>) -> Option<impl Drop> {
+        let dir =
+            found.filter(|&it| self.vnodes.get(it, |known| known.kind) == Some(Some(Kind::Directory)))?;
+        let (all, own) = (&self.moves.own, (dir.ino(), self.host.now()));
+        all.borrow_mut().push(own);
+        Some(scopeguard::guard((), move |()| all.borrow_mut().retain(|&it| it != own)))
+    }
+
+    /// For the mover. It does not wait long behind a move by this node, which may be waiting for its node in the same way.
+    /// That is certain if this node has moved the same directory on.
+    pub(crate) async fn await_following(&self, dir: Vnode, moved_to: Option<(Ino, Name)>) {
+        let (Moves { awaited, own, ended, .. }, began) = (&self.moves, self.host.now());
+        awaited.borrow_mut().push(dir);
+        scopeguard::defer!(awaited.borrow_mut().retain(|&it| it != dir));
+        ended.notify();
+        let has_moved_on = async || match &moved_to {
+            Some((parent, name)) => self
+                .client
+                .lookup(*parent, name.as_bytes())
+                .await
+                .is_ok_and(|it| it.is_none_or(|it| it.ino != dir.ino())),
+            None => false,
+        };
+        while self
+            .host
+            .timeout(STANDOFF_LOOK_INTERVAL, ended.wait_until(|| !self.moves.is_following(dir)))
+            .await
+            .is_err()
+        {
+            let is_stuck =
+                own.borrow().iter().any(|&(_, since)| self.host.now() - since.max(began) >= STANDOFF_TIME);
+            let is_moving_it = own.borrow().iter().any(|&(ino, _)| ino == dir.ino());
+            if is_stuck || is_moving_it && has_moved_on().await {
+                return;
+            }
+        }
+    }
+
+    /// If a walk has failed to move a directory, Linux repeats it only once. So that waits, before it takes any lock. A
+    /// `rename` never fails so, since it is given doubles, and it may have the very lock that the move needs.
+    pub(crate) async fn await_before_retry(&self, origin: Origin) {
+        let Some(dir) = self.moves.finders.borrow_mut().remove(&origin.thread) else { return };
+        if self.kernel.system_call(origin).await != SystemCall::Rename {
+            let followed = self.moves.ended.wait_until(|| !self.moves.is_following(dir));
+            let _or_it_has_a_lock = self.host.timeout(RETRY_WAIT_MAX, followed).await;
+        }
     }
 
     /// Begins to follow a directory if its attributes show that it has been moved or removed.

@@ -23,7 +23,7 @@ impl Vfs {
             Some(Errand::Move(moved)) => return Ok(self.find_for_move(&place, *moved)),
             Some(errand) => return Box::pin(self.confirm(errand, &place)).await.map(Lookup::Found),
         }
-        self.moves.await_before_retry(&self.host, origin.thread).await;
+        self.await_before_retry(origin).await;
         let Some((attr, role)) = self.find(origin, &place).await? else {
             self.note_replaced(origin, &place, None);
             self.last_lookups.note(origin.thread, Found { place, given: None, names_version: 0 });
@@ -236,6 +236,7 @@ impl Vfs {
     pub async fn rmdir(&self, origin: Origin, dir: Vnode, name: &[u8]) -> Result<()> {
         let place = Place { dir, name: Name::new(name)? };
         let found = self.follow_unless_changed(origin, [self.found_by(origin, &place)]);
+        let _removing = self.begin_own_move(found[0]);
         self.client_for(origin, &[dir], None).await?.rmdir(dir.ino(), name, self.victim(found[0])).await?;
         ScopeGuard::into_inner(found);
         self.vnodes.vacate(&place);
@@ -269,8 +270,7 @@ impl Vfs {
             // The old name was lent. The kernel now looks it up, and the call fails where that drops no name.
             return Err(Error::STALE);
         }
-        let _moving =
-            found[0].filter(|&it| dir != new_dir && self.is_directory(it)).map(|it| self.moves.begin_own(it));
+        let _moving = self.begin_own_move(found[0]);
         let unlinking = self.begin_unlink(found[1]);
         let replaced = client
             .rename(dir.ino(), name, new_dir.ino(), new_name, replace, victim)

@@ -4,7 +4,7 @@ use std::rc::Rc;
 
 use serde::{Deserialize, Serialize};
 
-use crate::ids::Vnode;
+use crate::ids::{Fh, Vnode};
 use crate::keeper::Keeper;
 use crate::types::OpenHandle;
 
@@ -24,6 +24,13 @@ pub enum Note {
     StoredTo {
         vnode: Vnode,
         is_retired: bool,
+    },
+    /// A part of the name that a listing's offset stands for.
+    Bookmark {
+        fh: Fh,
+        offset: u64,
+        part: u8,
+        bytes: Vec<u8>,
     },
     Client(larkfs_fs::Note),
 }

@@ -2,6 +2,8 @@
 //!
 //! The keeper has emptied the kernel's caches by then. The kernel still has its vnodes and handles, and names with timeouts.
 
+use std::collections::BTreeMap;
+
 use crate::ids::Vnode;
 use crate::notes::{Note, Noted};
 use crate::pages::WHOLE_FILE;
@@ -12,12 +14,16 @@ impl Vfs {
     /// Comes before any request.
     pub(crate) fn inherit(&self, notes: Vec<(Note, Noted)>) {
         let (mut named, mut stored_to, mut of_client) = (Vec::new(), Vec::new(), Vec::new());
+        let mut bookmarks = BTreeMap::new();
         for (note, noted) in notes {
             match note {
                 Note::Timed(vnode) => _ = self.kernel.expire(vnode),
                 Note::Named(vnode) => named.push((vnode, noted)),
                 Note::Slow(..) | Note::Outgrown(_) => {}
                 Note::StoredTo { vnode, is_retired } => stored_to.push((vnode, is_retired, noted)),
+                Note::Bookmark { fh, offset, part, bytes } => {
+                    bookmarks.insert((fh, offset, part), (bytes, noted));
+                }
                 Note::Client(note) => of_client.push((note, noted)),
                 Note::Open(open) => {
                     self.executables.add(open.vnode, open.fh, open.flags);
@@ -37,6 +43,7 @@ impl Vfs {
         for (vnode, is_retired, _noted) in stored_to {
             self.pages.of(vnode).inspect(|pages| self.note_stored_to(pages, is_retired));
         }
+        self.inherit_bookmarks(bookmarks);
         self.client.inherit(of_client.iter().map(|&(note, _)| note).collect());
         self.revoke_inherited_loans(named.iter().map(|&(vnode, _)| vnode).collect());
         let vfs = self.shared();

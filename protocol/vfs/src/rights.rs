@@ -4,7 +4,7 @@
 //! mode and ACL? It holds a directory's lock from the check to the answer, so the check is later than the previous request
 //! that held that lock. If the rights have changed since then, the manager says `ESTALE`, and the kernel checks again.
 
-use larkfs_fs::{ACCESS_ACL, Attr, Caller, Client, Kind, Refusal, Revocation};
+use larkfs_fs::{ACCESS_ACL, Attr, Caller, Capability, Client, Kind, Refusal, Revocation};
 
 use crate::error::{Error, Result};
 use crate::ids::Vnode;
@@ -19,6 +19,12 @@ const WRITE: u16 = 0o2;
 /// Whether the file is a setuid or setgid program.
 pub(crate) fn has_set_ids(attr: &Attr) -> bool {
     attr.kind != Kind::Directory && Revocation::Everything.apply_to(attr.mode) != attr.mode
+}
+
+/// For a change of contents whose request does not say. A worker of io_uring goes by what its process is permitted.
+pub(crate) fn keeps_set_ids(caller: &Caller) -> bool {
+    caller.namespace.is_none()
+        && caller.capabilities.iter().chain(&caller.permitted).any(|&it| it == Capability::Fsetid)
 }
 
 impl Vfs {

@@ -26,6 +26,12 @@ impl Vfs {
         self.vnodes.get(file, |known| known.unlinks += 1).map(|()| Unlinking(self.shared(), file))
     }
 
+    /// What an errand must show, so that the count cannot reach zero when the kernel subtracts the removals under way.
+    pub(crate) fn before_unlinks(&self, vnode: Vnode, attr: Attr) -> Attr {
+        let unlinks = self.vnodes.get(vnode, |known| known.unlinks).filter(|_| attr.nlink > 0);
+        Attr { nlink: attr.nlink + unlinks.unwrap_or(0), ..attr }
+    }
+
     /// If the file still has a name, the kernel is first given one link too many.
     pub(crate) async fn end_unlink(&self, unlinking: Option<Unlinking>, unlinked: Option<Unlinked>) {
         let Some(unlinking @ Unlinking(_, vnode)) = unlinking else { return };
@@ -33,7 +39,7 @@ impl Vfs {
             && let Ok(attr) = self.client.peek(vnode.ino()).await
             && self.settle(vnode, &attr).await
         {
-            self.refresh_sparing_pages(vnode, Attr { nlink: attr.nlink + 1, ..attr }).await;
+            self.refresh_sparing_pages(vnode, attr).await;
             let counted_down = self.kernel.touch(ErrandId::OTHER, vnode);
             self.host.spawn(async move { drop((counted_down.await, unlinking)) });
         }

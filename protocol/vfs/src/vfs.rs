@@ -15,6 +15,7 @@ use crate::handles::Handles;
 use crate::keeper::Keeper;
 use crate::kernel::Kernel;
 use crate::lapses::Lapses;
+use crate::listings::Bookmarks;
 use crate::loans::Loans;
 use crate::moves::Moves;
 use crate::pages::Pages;
@@ -33,6 +34,7 @@ pub struct Vfs {
     pub(crate) kernel: Rc<dyn Kernel>,
     pub(crate) lapses: Rc<Lapses>,
     pub(crate) handles: Handles,
+    pub(crate) bookmarks: Bookmarks,
     pub(crate) vnodes: Vnodes,
     pub(crate) errands: Errands,
     pub(crate) gates: Gates,
@@ -65,6 +67,7 @@ impl Vfs {
             host: host.clone(),
             handles: Handles::new(&client, lapses.notes.clone()),
             vnodes: Vnodes::new(kernel.clone(), inherited.is_none()),
+            bookmarks: Bookmarks::default(),
             errands: Errands::default(),
             gates: Gates::new(host, kernel.clone(), lapses.clone()),
             pages: Pages::new(host, kernel.clone()),

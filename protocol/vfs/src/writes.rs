@@ -25,7 +25,7 @@ use std::time::Duration;
 use futures::future::{Either, select};
 use larkfs_base::Bytes;
 use larkfs_fs::{
-    Allocate, Attr, Capability, Handle, LockFamily, LockOwner, Place, Revocation, Saving, SetAttr, WriteMode,
+    Allocate, Attr, Handle, LockFamily, LockOwner, Place, Revocation, Saving, SetAttr, WriteMode,
 };
 use larkfs_host::{Budget, Permit};
 use larkfs_map::Quotas;
@@ -39,6 +39,7 @@ use crate::error::{Error, Result};
 use crate::ids::{Fh, Vnode};
 use crate::kernel::SystemCall;
 use crate::pages::{FilePages, PAGE_BYTES, STUCK_AFTER, WHOLE_FILE};
+use crate::rights::keeps_set_ids;
 use crate::settling::PATIENCE;
 use crate::types::Origin;
 use crate::vfs::Vfs;
@@ -250,8 +251,7 @@ impl Vfs {
         mode: AllocateMode,
     ) -> Result<()> {
         let (pages, caller) = (self.pages.of(vnode).ok_or(Error::Unusable)?, self.kernel.caller(origin));
-        let revoke =
-            revocation(caller.namespace.is_some() || !caller.capabilities.contains(&Capability::Fsetid));
+        let revoke = revocation(!keeps_set_ids(&caller));
         self.note_locked(vnode);
         let (_changing, handle) = (pages.begin_change(), self.handle_for_change(&pages, fh).await?);
         self.acquire(&pages, handle, WriteMode::Write).await?;

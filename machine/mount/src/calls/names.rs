@@ -108,9 +108,9 @@ impl Calls {
         Ok(Reply::of(&OpenOut::from(self.vfs.opendir(origin, request.vnode()).await?)))
     }
 
-    pub(super) async fn readdir(&self, origin: Origin, mut request: Request) -> Result<Reply> {
+    pub(super) async fn readdir(&self, mut request: Request) -> Result<Reply> {
         let ReadIn { fh, offset, size, .. } = request.record()?;
-        Ok(entries_reply(self.vfs.readdir(origin, Fh(fh), offset, entries_max(size)).await?, size))
+        Ok(entries_reply(self.vfs.readdir(Fh(fh), offset, entries_max(size), fits_in(size)).await?))
     }
 }
 
@@ -119,14 +119,19 @@ pub(super) fn entries_max(size: u32) -> usize {
     (size as usize / (size_of::<Dirent>() + ALIGNMENT)).clamp(1, ENTRIES_PER_REPLY_MAX)
 }
 
-/// With as many as fit.
-pub(super) fn entries_reply(entries: impl IntoIterator<Item = DirEntry>, size: u32) -> Reply {
-    let (fixed, mut reply) = (size_of::<Dirent>(), Reply::default());
+/// Says of each entry in turn whether a reply of `size` bytes still has room for it.
+pub(super) fn fits_in(size: u32) -> impl FnMut(&DirEntry) -> bool {
+    let mut used = 0;
+    move |listed| {
+        used += size_of::<Dirent>() + listed.name.len().next_multiple_of(ALIGNMENT);
+        used <= size as usize
+    }
+}
+
+pub(super) fn entries_reply(entries: impl IntoIterator<Item = DirEntry>) -> Reply {
+    let mut reply = Reply::default();
     for listed in entries {
         let (len, padded) = (listed.name.len(), listed.name.len().next_multiple_of(ALIGNMENT));
-        if reply.len() + fixed + padded > size as usize {
-            break;
-        }
         let kind = kind_bits(listed.entry.kind) >> libc::S_IFMT.trailing_zeros();
         reply.push(&Dirent { ino: listed.entry.ino.number(), off: listed.next, namelen: len as u32, kind });
         reply.push(&*listed.name);

@@ -7,7 +7,7 @@ use rustix::io::Errno;
 use super::Calls;
 use super::attributes::sized;
 use super::files::open_flags;
-use super::names::{entries_max, entries_reply};
+use super::names::{entries_max, entries_reply, fits_in};
 use crate::errno::Result;
 use crate::wire::abi::{
     AttrOut, EntryOut, FileLock, HandleIn, LseekIn, LseekOut, OpenIn, OpenOut, ReadIn, Size, op,
@@ -49,7 +49,7 @@ impl Calls {
                 let ReadIn { fh, offset, size, .. } = request.record()?;
                 let entries = browser.list(id, fh, offset, entries_max(size)).await?.into_iter().zip(1..);
                 let entry = |(Listed { name, entry }, count)| DirEntry { name, entry, next: offset + count };
-                entries_reply(entries.map(entry), size)
+                entries_reply(entries.map(entry).take_while(fits_in(size)))
             }
             op::LSEEK => {
                 let LseekIn { offset, whence, .. } = request.record()?;

@@ -23,6 +23,11 @@ impl Client {
         self.parts.files.insert_handle(handle, open, reading, access, self.user);
     }
 
+    /// A listing's offset, and the name that it stood for.
+    pub fn inherit_offset(&self, handle: Handle, offset: u64, name: &[u8]) {
+        self.parts.listings.add_offset(handle, offset, name);
+    }
+
     /// After the handles.
     pub fn inherit(&self, notes: BTreeSet<Note>) {
         let (files, mut whole) = (&self.parts.files, BTreeSet::new());
