@@ -150,7 +150,6 @@ impl Changes {
     ) -> Result<Option<Unlinked>> {
         let (name, new_name) = (Name::new(name)?, Name::new(new_name)?);
         self.session.require_shards().await?;
-        self.vouch_for_name(dir, &name).await?;
         let rename = |victim| {
             let (name, new_name, vouched_for) = (name.clone(), new_name.clone(), None);
             self.change_names_detached(Change::Rename {
@@ -163,7 +162,15 @@ impl Changes {
                 victim,
             })
         };
-        let outcome = self.unless_victim_has_moved(victim, Refusal::Stale, rename).await;
+        let outcome = loop {
+            let lease = self.session.wait_for_lease().await.id;
+            self.vouch_for_name(dir, &name).await?;
+            let outcome = self.unless_victim_has_moved(victim, Refusal::Stale, &rename).await;
+            // After a lapse, this node's own mark counts as a loss until it has been renewed or cleared.
+            if outcome != Err(Error::WritesLost) || self.session.lease() == Some(lease) {
+                break outcome;
+            }
+        };
         if outcome == Err(Error::WritesLost) {
             self.note_refused_rename((dir, &name), (new_dir, &new_name)).await;
         }

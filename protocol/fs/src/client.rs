@@ -15,6 +15,7 @@ use larkfs_map::View;
 use larkfs_meta::{
     Attr, Caller, Kind, Lock, LockOwner, NewInode, Query, Refusal, SetAttr, Unlinked, WriteMode, XattrMode,
 };
+use scopeguard::ScopeGuard;
 
 use crate::changes::Changes;
 use crate::files::{OpenFiles, Reading, User};
@@ -282,13 +283,22 @@ impl Client {
         if self.parts.session.covers_pages(&open.file) && !open.file.is_committing() {
             open.file.tenure.note_seen(&attr);
         }
-        let _marked = match access {
-            Access::ReadWrite => Some(self.parts.writer.mark_for_opener(&open.file).await),
-            Access::Read | Access::Write => None,
-        };
         let handle = self.parts.files.add_handle(open, reading, access, self.user);
-        self.parts.files.opened(handle)?.is_busy.set(is_busy);
-        Ok(handle)
+        let (opened, handle) =
+            (self.parts.files.opened(handle)?, scopeguard::guard(handle, |it| self.release(it)));
+        opened.is_busy.set(is_busy);
+        if access == Access::ReadWrite {
+            self.parts.writer.mark_for_stores(opened.file()).await;
+        }
+        Ok(ScopeGuard::into_inner(handle))
+    }
+
+    /// Before the kernel is given pages of the file, or a handle on those that it has kept.
+    pub async fn note_pages(&self, handle: Handle) -> Result<()> {
+        let opened = self.parts.files.opened(handle)?;
+        opened.file().has_pages.set(true);
+        self.parts.writer.mark_for_stores(opened.file()).await;
+        Ok(())
     }
 
     /// Whether another node was writing the file as it was opened, or had lately changed it in place. Unlike a fill, a
@@ -373,8 +383,13 @@ impl Client {
     /// At each `close`: saves the handle's writes, and lets go of `owner`'s locks on the file.
     pub async fn flush(&self, handle: Handle, owner: Option<LockOwner>) -> Result<()> {
         let opened = self.parts.files.opened(handle)?;
-        let save =
-            async { if opened.access.can_write() { self.parts.writer.flush(handle).await } else { Ok(()) } };
+        let save = async {
+            if !opened.access.can_write() {
+                return Ok(());
+            }
+            self.parts.writer.drop_written_pages(opened.file()).await;
+            self.parts.writer.flush(handle).await
+        };
         let unlock = async {
             let Some(owner) = owner else { return Ok(()) };
             self.parts.locks.unlock_if_held(opened.clone(), owner, 0..u64::MAX).await
@@ -449,17 +464,8 @@ impl Client {
 
     /// Returns at an instant when [`Client::holds_map`] is true. That may take the recall of a writer.
     pub async fn acquire_map(&self, handle: Handle) -> Result<()> {
-        let Parts { files, session, writer, .. } = &*self.parts;
-        let file = files.opened(handle)?.file().clone();
-        loop {
-            session.acquire_map(&file).await?;
-            if !writer.is_stopping() || !files.may_be_mapped_for_writing(file.ino) || file.has_had_pages.get()
-            {
-                return Ok(());
-            }
-            let _marked = writer.mark_for_opener(&file).await;
-            file.has_had_pages.set(true);
-        }
+        self.note_pages(handle).await?;
+        self.parts.session.acquire_map(self.parts.files.opened(handle)?.file()).await
     }
 
     /// Says that dropping the file's pages may go on for this long after the lease has ended.
@@ -485,6 +491,10 @@ impl Client {
     /// A read whose bytes the kernel keeps until [`Kernel::drop_pages`](crate::Kernel::drop_pages). It waits for a token
     /// only if [`Client::holds_map`] is false as it begins.
     pub async fn fill_pages(&self, handle: Handle, offset: u64, len: usize) -> Result<Rope> {
+        // A recall may be waiting for this fill, and `acquire_map` has mostly seen to it.
+        if !self.parts.files.opened(handle)?.file().has_pages.get() {
+            self.note_pages(handle).await?;
+        }
         self.parts.reader.fill_pages(handle, offset, len).await
     }
 

@@ -85,6 +85,8 @@ pub(crate) struct File {
     pub tenure: Tenure,
     /// Whether the kernel has been given any of its pages, so that a mapping may be in use.
     pub has_had_pages: Cell<bool>,
+    /// Whether it may have any at present, from a fill, from a write, or from before the file was opened.
+    pub has_pages: Cell<bool>,
     /// Shared by those who look, and taken whole for a commit. Whoever has a share sees each write
     /// once: in the buffer, or in the manager's answer.
     gate: Budget,
@@ -356,7 +358,7 @@ impl OpenFiles {
 
     /// Whether a program may be storing to the file, of which the node would hear only later.
     pub fn may_have_stores(&self, file: &File) -> bool {
-        file.has_had_pages.get() && !self.mappers(file).is_empty()
+        file.has_pages.get() && !self.mappers(file).is_empty()
     }
 
     /// Whether a handle is open that may have made any of the buffered writes.
@@ -384,6 +386,7 @@ impl OpenFiles {
             writes: Cell::new(0),
             tenure: Tenure::default(),
             has_had_pages: Cell::new(false),
+            has_pages: Cell::new(false),
             gate: Budget::new(LOOKS_AT_ONCE_MAX),
             saving: Budget::new(SEGMENTS_IN_FLIGHT_PER_FILE_MAX),
             seniority: Seniority::default(),

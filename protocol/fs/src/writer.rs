@@ -265,11 +265,10 @@ impl Writer {
         // Once a file's pages have gone, nothing can be stored to it unseen, and so its mark can go too.
         let mut mapped = self.files.all();
         mapped.retain(|file| !self.files.mappers(file).is_empty());
-        mapped.iter().for_each(|file| file.has_had_pages.set(true));
         self.dirty.is_stopping.set(true);
         let drops = mapped.iter().map(async |file| {
             self.session.give_up(file, false, true).await;
-            file.has_had_pages.set(file.tenure.is(Activity::DroppingPages));
+            file.has_pages.set(file.tenure.is(Activity::DroppingPages));
         });
         join_all(drops).await;
         self.sync().await
@@ -370,6 +369,7 @@ impl Writer {
     ) {
         self.traffic.count("client_written_bytes", file.ino, edit.bytes());
         file.note_edit(&edit, self.session.host().now());
+        file.has_pages.set(true);
         let is_store = matches!(edit, Edit::Stores(_));
         let is_of_other_kind =
             file.buffer.borrow_mut().open_batch().is_some_and(|it| it.stores().is_some() != is_store);

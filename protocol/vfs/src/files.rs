@@ -26,7 +26,7 @@ impl Vfs {
         let handle = self.client.as_user(origin.uid).open(vnode.ino(), flags.access.into()).await?;
         let fh = scopeguard::guard(self.add_handle(origin, vnode, flags, handle), |fh| self.release(fh));
         let attr = self.client.peek(vnode.ino()).await?;
-        self.prepare_pages(vnode, &attr, flags).await?;
+        self.prepare_pages(vnode, handle, &attr, flags).await?;
         Ok(self.open_reply(vnode, ScopeGuard::into_inner(fh), handle, flags))
     }
 
@@ -65,7 +65,7 @@ impl Vfs {
     ) -> Result<(EntryReply, OpenReply)> {
         let fh =
             scopeguard::guard(self.add_handle(origin, entry.vnode, flags, handle), |fh| self.release(fh));
-        self.prepare_pages(entry.vnode, &entry.attr.attr, flags).await?;
+        self.prepare_pages(entry.vnode, handle, &entry.attr.attr, flags).await?;
         Ok((entry, self.open_reply(entry.vnode, ScopeGuard::into_inner(fh), handle, flags)))
     }
 
@@ -154,10 +154,13 @@ impl Vfs {
         fh
     }
 
-    async fn prepare_pages(&self, vnode: Vnode, attr: &Attr, flags: OpenFlags) -> Result<()> {
+    async fn prepare_pages(&self, vnode: Vnode, handle: Handle, attr: &Attr, flags: OpenFlags) -> Result<()> {
         let pages = self.pages.of(vnode).expect("it has a handle");
         Use::of(flags).map_or(Ok(()), |wanted| self.executables.check(vnode, wanted))?;
         self.allow_for_sweep(vnode, 0).await?;
+        if flags.access == AccessMode::ReadWrite && pages.may_have(&WHOLE_FILE) {
+            Box::pin(self.client.note_pages(handle)).await?;
+        }
         // The keeper has been told of the handle, so a later lapse will not miss it.
         self.lapses.in_time().await;
         if let Some(padded_at) =

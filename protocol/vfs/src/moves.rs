@@ -182,13 +182,14 @@ impl Vfs {
             );
         };
         let (from, path) = self.route(attr, hint).await?;
-        if self.kernel.walk(errand, from, &path).await {
-            return Some(true);
+        if !self.kernel.walk(errand, from, &path).await {
+            let old = self.vnodes.get(dir, |known| known.moved_from.clone())??;
+            let new = Place { dir: Vnode::new(attr.parent, 0), name: path.last()?.clone() };
+            self.repeat_rename(attr, *old, new).await;
+            self.kernel.walk(errand, from, &path).await.then_some(())?;
         }
-        let old = self.vnodes.get(dir, |known| known.moved_from.clone())??;
-        self.repeat_rename(attr, *old, Place { dir: Vnode::new(attr.parent, 0), name: path.last()?.clone() })
-            .await;
-        Some(self.kernel.walk(errand, from, &path).await)
+        self.vnodes.get(dir, |known| known.moved_by = known.moved_by.max(attr.names_version));
+        Some(true)
     }
 
     /// A lookup of its name makes the kernel drop that. It keeps its last parent, which this node may never have heard of.

@@ -47,7 +47,8 @@ impl Vfs {
         let Some(attr) = self.client.lookup(place.dir.ino(), place.name.as_bytes()).await? else {
             return Ok(None);
         };
-        if self.last_lookups.may_want_double(origin.thread, place, &attr)
+        let moved_by = self.vnodes.get(Vnode::new(attr.ino, 0), |known| known.moved_by).unwrap_or(0);
+        if self.last_lookups.may_want_double(origin.thread, place, &attr, moved_by)
             && self.kernel.system_call(origin).await == SystemCall::Rename
         {
             return Ok(Some((attr, Role::Double)));
@@ -286,7 +287,7 @@ impl Vfs {
         self.vnodes.vacate(&to);
         if let Some(moved) = moved {
             self.vnodes.set_place(moved, Some(to));
-            self.vnodes.get(moved, |known| known.moved_from = None);
+            self.vnodes.get(moved, |it| (it.moved_from, it.moved_by) = (None, it.names_version + 1));
             if moved.alias() != 0 || new_dir.alias() != 0 {
                 self.follow_soon(Vnode::new(moved.ino(), 0));
             }

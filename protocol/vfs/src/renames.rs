@@ -73,10 +73,14 @@ impl LastLookups {
     }
 
     /// Whether this lookup is to get a double if it is for a `rename`.
-    pub fn may_want_double(&self, thread: u32, place: &Place, attr: &Attr) -> bool {
-        // Another thread may since have found the directory here, so that it seems never to have been elsewhere.
-        let is_elsewhere =
-            |it: &Found| it.place != *place && it.given.is_some_and(|(given, _)| given.ino() == attr.ino);
+    pub fn may_want_double(&self, thread: u32, place: &Place, attr: &Attr, moved_by: u64) -> bool {
+        // Another thread may since have found the directory here, so that it seems never to have been elsewhere. But the
+        // kernel cannot have moved it during the `rename`.
+        let is_elsewhere = |it: &Found| {
+            it.place != *place
+                && it.names_version >= moved_by
+                && it.given.is_some_and(|(given, _)| given.ino() == attr.ino)
+        };
         attr.kind == Kind::Directory
             && (self.sent_back.borrow().get(&thread) == Some(&place.name)
                 || self.of(thread).iter().flatten().any(is_elsewhere))

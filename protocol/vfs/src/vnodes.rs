@@ -89,6 +89,8 @@ pub(crate) struct Known {
     place: Option<Place>,
     /// [`Attr::names_version`] at that time.
     pub names_version: u64,
+    /// The kernel is known to have moved this directory away from where it was found with any earlier such version.
+    pub moved_by: u64,
     /// Whether the kernel may have other names for it. It never has for a directory.
     pub has_other_names: bool,
     /// Another name, which has had a timeout.
@@ -123,6 +125,7 @@ impl Known {
             announced_rank: 0,
             place: None,
             names_version: 0,
+            moved_by: 0,
             has_other_names: true,
             former_loan: None,
             was_lent: false,

@@ -1,5 +1,6 @@
 //! Names that other machines change.
 
+use std::rc::Rc;
 use std::time::Duration;
 
 use larkfs_fs::Refusal;
@@ -18,6 +19,20 @@ fn a_working_directory_follows_a_move_and_a_removal() {
     assert_eq!(program.getcwd().as_deref(), Ok("/done/final"));
     mover.run(async |it| it.rmdir("done/final").await.unwrap());
     assert_eq!(program.getcwd(), Err(Refusal::NotFound.into()));
+}
+
+#[test]
+fn and_each_move_that_its_own_program_makes() {
+    let (_world, [mover, worker, ..]) = cluster();
+    mover.run(async |it| it.mkdir("0").await.unwrap());
+    let program = Rc::new(worker.run(async |it| it.chdir("0").await.unwrap()));
+    for turn in 0..9 {
+        let (program, [from, to]) = (program.clone(), [turn, turn + 1].map(|it| it.to_string()));
+        [&worker, &worker, &mover][turn % 3].run(async move |it| {
+            it.rename(&from, &to, RenameMode::Replace).await.unwrap();
+            assert_eq!(program.getcwd(), Ok(format!("/{to}")));
+        });
+    }
 }
 
 #[test]

@@ -19,6 +19,7 @@ impl Client {
         self.parts.files.reserve_handle(handle);
         let Some(access) = access else { return self.parts.listings.add_handle(handle, ino, self.user().0) };
         let open = self.parts.files.count_open(ino);
+        open.file.has_pages.set(true);
         let reading = Reading::new(&open.file);
         self.parts.files.insert_handle(handle, open, reading, access, self.user);
     }

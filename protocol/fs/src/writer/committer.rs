@@ -190,8 +190,7 @@ impl Writer {
 
     /// No request tells of a store to a mapping, or even of the mapping.
     fn may_change_unseen(&self, file: &File) -> bool {
-        file.tenure.is(Activity::Opening)
-            || !self.files.mappers(file).is_empty() && (!self.is_stopping() || file.has_had_pages.get())
+        file.tenure.is(Activity::Opening) || self.files.may_have_stores(file)
     }
 
     /// Whether the token and the mark should go once the buffer is empty.

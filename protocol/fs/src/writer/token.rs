@@ -8,6 +8,7 @@ use larkfs_base::LeaseId;
 use larkfs_meta::{
     Answer, Attr, Basis, Change, Done, Handover, Marking, Purpose, Query, Refusal, Token, WriteMode,
 };
+use scopeguard::ScopeGuard;
 
 use super::Writer;
 use crate::files::{Activity, File};
@@ -109,13 +110,26 @@ impl Writer {
         self.start_committer(file);
     }
 
-    /// Before a file is opened in a way that lets a program store to it. The mark stays until the result is dropped.
-    pub async fn mark_for_opener(&self, file: &Rc<File>) -> impl Drop + use<> {
-        let (tenure, opening) = (&file.tenure, file.begin(Activity::Opening));
-        self.start_committer(file);
+    /// Before the kernel gets a page or a handle. Once it has both, a program can store unseen, so the file must be marked.
+    pub async fn mark_for_stores(&self, file: &File) {
+        let tenure = &file.tenure;
         let is_going = || tenure.is(Activity::Returning) || tenure.untold_loss().is_some();
-        file.changed.wait_until(|| tenure.mark().is_some() && !is_going()).await;
-        opening
+        while self.files.may_have_stores(file) && (tenure.mark().is_none() || is_going()) {
+            self.start_committer(file);
+            file.changed.notified().await;
+        }
+    }
+
+    /// For a `close`. Most programs that open a new file `O_RDWR` only write it. Without the pages that those writes have
+    /// left, the closing commit can clear the mark. A mapping that outlasts the descriptor then asks for its pages again.
+    pub async fn drop_written_pages(&self, file: &Rc<File>) {
+        if self.files.may_have_stores(file) && !file.has_had_pages.get() && file.handles.borrow().len() == 1 {
+            self.seal_if_whole(file);
+            let unfinished = scopeguard::guard(file.begin(Activity::Opening), |_| file.has_pages.set(true));
+            file.has_pages.set(false);
+            self.session.kernel().drop_pages(file.ino).await;
+            ScopeGuard::into_inner(unfinished);
+        }
     }
 
     /// A refusal means that the file has gone, or that no manager can answer.

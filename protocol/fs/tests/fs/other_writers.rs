@@ -129,6 +129,39 @@ fn a_file_that_was_only_opened_is_not_held_back() {
 }
 
 #[test]
+fn nor_is_one_that_could_have_been_mapped() {
+    let job = Job::new(13);
+    job.ws[4].open(job.ws[0].save(ROOT, "draft", "saved".into()), Access::ReadWrite);
+    job.lose_writer();
+    assert_eq!(job.rename("draft", "scene"), Ok(()));
+}
+
+/// Its writer goes before the kernel has released the handle.
+#[test]
+fn nor_is_one_that_has_been_written_and_closed() {
+    let job @ Job { handle, .. } = Job::with(26, Access::ReadWrite);
+    job.write(4, handle);
+    job.ws[4].run(async move |fs| fs.flush(handle, None).await).unwrap();
+    job.lose_writer();
+    assert_eq!(job.rename("new", "scene"), Ok(()));
+}
+
+#[test]
+fn a_writer_whose_lease_lapses_during_its_rename_is_not_refused() {
+    let job @ Job { handle, .. } = Job::with(27, Access::ReadWrite);
+    job.ws[4].run(async move |fs| fs.fill_pages(handle, 0, 4096).await).unwrap();
+    job.write(4, handle);
+    job.ws[4].run(async move |fs| fs.lookup(ROOT, b"new").await.and(fs.flush(handle, None).await)).unwrap();
+    job.lose_writer();
+    let fs = job.ws[4].node.fs();
+    let renamed = job.ws[4].computer.spawn(async move { fs.mv(ROOT, b"new", ROOT, b"scene", true).await });
+    job.world.run_for(LEASE_ENDS);
+    job.world.heal();
+    job.world.run_for(LEASE_ENDS);
+    assert_eq!(renamed.take(), Some(Ok(())));
+}
+
+#[test]
 fn nor_is_one_whose_last_write_has_just_been_saved_unasked() {
     let job = Job::new(19);
     job.write(4, job.handle);

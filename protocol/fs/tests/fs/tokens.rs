@@ -292,6 +292,7 @@ fn each_way_of_saving_waits_for_few_commits() {
     let (world, ws) = cluster(11, 5);
     ws[4].save(ROOT, "scene", "old".into());
     ws.iter().for_each(|it| it.computer.set_disk_latency(SYNC));
+    ws[4].kernel.forgetting_time.set(Duration::ZERO);
     let commits = |calls: &dyn Fn()| {
         world.run_for(Duration::from_secs(2));
         time_of(&world, calls).div_duration_f64(SYNC).round() as u32
