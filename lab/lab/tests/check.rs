@@ -87,12 +87,13 @@ fn a_check_that_fails_keeps_its_records_and_its_verdict() {
     let verdict = || std::fs::read_to_string(dir.join("verdict")).unwrap();
 
     // No call can keep to a limit of no time.
-    let impossible = ["--nodes=3", "--workers=1", "--faults=kill", "--fault-seconds=1", "--stall-seconds=0"];
+    let impossible =
+        ["--nodes=3", "--workers=1", "--faults=kill,clean-stop", "--fault-seconds=1", "--stall-seconds=0"];
     fails(lab().arg("check").args(impossible).arg("--dir").arg(&dir));
     assert!(verdict().contains("FAILED: these faults stalled") && verdict().contains("Kill struck"));
     assert!(dir.join("log0").exists());
 
-    // Without the record of the faults, the killed node's errors have no excuse.
+    // Without the record of the faults, the stopped node's errors have no excuse.
     fails(lab().args(["check", "judge"]).args((0..3).map(|node| dir.join(format!("node{node}.jsonl")))));
     assert!(
         verdict().contains("Kill struck") && verdict().contains("NoErrors: a call failed on a healthy node")

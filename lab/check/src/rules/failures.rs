@@ -4,7 +4,7 @@ use std::collections::BTreeSet;
 use std::time::Duration;
 
 use super::writes::Writes;
-use super::{Promise, Report, ledgers, overtaken, sheets};
+use super::{Promise, Report, held_copies, ledgers, overtaken, sheets};
 use crate::content::{Mark, wrong_cell};
 use crate::history::{Gaze, Shared};
 use crate::noise::{BEGIN_TO, Noise};
@@ -42,6 +42,8 @@ pub(super) fn check(history: &History, writes: &Writes, report: &mut Report) {
                     && overtaken::excuses(history, event) => {}
             Some(Reply::Failed(fault))
                 if !history.new_mount && is_io_error(fault) && refuses_to_link_a_door(history, event) => {}
+            Some(Reply::Failed(fault))
+                if history.new_mount && held_copies::excuses(history, event, fault) => {}
             Some(Reply::Failed(fault)) if refuses_a_file_left_open(history, event, fault) => {}
             Some(Reply::Failed(fault)) => {
                 if event.call == Call::Audit || !outages().any(|outage| excuses(outage, event, fault)) {

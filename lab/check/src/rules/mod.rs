@@ -2,6 +2,7 @@
 //! may or may not have taken effect, then or later.
 
 mod failures;
+mod held_copies;
 mod keepsakes;
 mod ledgers;
 mod logs;

@@ -626,3 +626,24 @@ fn only_a_buffered_read_may_tear_a_cell_and_only_while_that_is_being_written() {
     assert!(is_clean(0, false, true));
     assert!(!is_clean(0, false, false) && !is_clean(0, true, true) && !is_clean(A.cells(), false, true));
 }
+
+#[test]
+fn a_copy_may_be_refused_only_at_a_lapse_in_which_its_file_has_changed() {
+    let is_excused = |absent: &[usize], edited_at, errno: rustix::io::Errno| {
+        let event = |(node, call, reply): Step, began| Event { node, call, began, ended: began + 5, reply };
+        let copy = look(Gaze::Pages { opened_at: 0, by_copy: true }, Reply::Failed(errno.into()));
+        let away = |&node| Outage { node, kind: OutageKind::Absence, from: 100, until: 200 };
+        let history = History {
+            events: vec![event(edit(Edit::Save), edited_at), event(copy, 300)],
+            outages: absent.iter().map(away).collect(),
+            may_fill: false,
+            new_mount: true,
+            buffered_reads: true,
+        };
+        super::held_copies::excuses(&history, &history.events[1], &errno.into())
+    };
+    let (refusal, other) = (rustix::io::Errno::PERM, rustix::io::Errno::IO);
+    assert!(is_excused(&[1], 150, refusal) && is_excused(&[2, 3, 4], 150, refusal));
+    assert!(!is_excused(&[], 150, refusal) && !is_excused(&[2, 3], 150, refusal));
+    assert!(!is_excused(&[1], 50, refusal) && !is_excused(&[1], 150, other));
+}
