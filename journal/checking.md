@@ -1225,3 +1225,12 @@ A file that is still as it was created now needs none. My first guess was the `f
 |---|---|---|
 | `nor_does_a_long_read_of_data_that_has_moved`, and the last two reads of `lost_data.rs` that used a long read | The new client has no read in parts. They make plain reads, and expect the same bytes and the same error. | Sound, by a second person, who read every changed assertion. No limit or seed has changed. |
 | `no_message_has_changed_under_this_wire_version`, `no_record_has_changed_under_this_disk_version` | Both became `no_layout_of_a_released_level_has_changed`, which pins what is stored and what is sent. | Sound, by a second person. It can no longer be recorded anew, which is stricter. |
+
+## The new mount's last failures
+Whoever gave a verdict here did not write the change.
+
+| Test | Change | Verdict |
+|---|---|---|
+| `each_way_of_saving_waits_for_few_commits` | Its model of the kernel takes no time to drop pages, which a `close` now does. | Sound. It counts commits by time, and one more would still fail it. |
+| `lab/check`: `rules/held_copies.rs` | `copy_file_range` may give `EPERM` if its node was away or lacked a council, and its file has changed since. | |
+| `a_check_that_fails_keeps_its_records_and_its_verdict` | It also stops a node, since a kill of a second fails no call on the new mount. | |
