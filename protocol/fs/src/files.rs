@@ -23,7 +23,7 @@ use larkfs_meta::{LockOwner, Token, WriteMode};
 use self::buffer::{Buffer, COMMIT_DELAY};
 use self::edit::Edit;
 use self::held_locks::HeldLocks;
-pub(crate) use self::held_locks::{Holding, SQLITE_PRESENCE_BYTE, Sharer, is_of_presence};
+pub(crate) use self::held_locks::{Holding, SQLITE_PRESENCE_BYTE, Sharer, Sharing, is_of_presence};
 use self::log_frames::LogFrames;
 pub(crate) use self::tenure::Activity;
 use self::tenure::Tenure;
@@ -93,6 +93,7 @@ pub(crate) struct File {
     pub saving: Budget,
     pub seniority: Seniority,
     pub locks: RefCell<HeldLocks>,
+    pub sharing: Cell<Sharing>,
     /// Lets one change of locks go at a time.
     pub locking: Budget,
     /// The owners that are trying to lock, once for each attempt.
@@ -166,8 +167,9 @@ impl File {
     /// Must come before a program is told that its write has been taken. Any other delay only makes a crash cost more.
     pub fn update_note(&self) {
         let File { ino, tenure, .. } = self;
-        let has_unsaved =
-            tenure.untold_loss().is_some() || self.buffer.borrow().batches.iter().any(|it| it.is_owed());
+        let has_unsaved = tenure.untold_loss().is_some()
+            || self.sharing.get() == Sharing::Spoilt
+            || self.buffer.borrow().batches.iter().any(|it| it.is_owed());
         let note = Note::Written {
             ino: *ino,
             has_unsaved,
@@ -391,6 +393,7 @@ impl OpenFiles {
             saving: Budget::new(SEGMENTS_IN_FLIGHT_PER_FILE_MAX),
             seniority: Seniority::default(),
             locks: RefCell::default(),
+            sharing: Cell::default(),
             locking: Budget::new(1),
             lock_attempts: RefCell::default(),
             lock_calls: Budget::new(1),

@@ -16,9 +16,9 @@ use futures::future::join_all;
 use larkfs_base::{Ino, LeaseId, NodeId};
 use larkfs_meta::{Answer, Change, Done, Found, Lock, LockFamily, LockOwner, Query, Refusal};
 
-use self::shared_memory::note_question;
+use self::shared_memory::{asks_for_others, note_question};
 use self::waits::Waits;
-use crate::files::{File, Holding, OpenFile, OpenFiles, User};
+use crate::files::{File, Holding, OpenFile, OpenFiles, Sharing, User};
 use crate::metadata::Metadata;
 use crate::reader::Reader;
 use crate::session::{Order, Session};
@@ -187,8 +187,7 @@ impl Locks {
         let taken = self.take_lock(handle, &opened, &lock, user).await;
         let (outcome, new) = match taken {
             Ok(new) if !self.session.note_change_of_locks(file) => (Err(Refusal::LocksFull.into()), new),
-            Ok(new) if new.is_empty() => (Ok(()), new),
-            Ok(new) => (self.check_one_machine(handle, &opened, &lock).await, new),
+            Ok(new) => (self.check_one_machine(handle, &opened, &lock, new.is_empty()).await, new),
             Err(error) => (Err(error), Vec::new()),
         };
         let is_refused = outcome == Err(Refusal::Locked.into());
@@ -236,6 +235,9 @@ impl Locks {
             opened.check()?;
             if file.locks.borrow().has_lost(lock.owner) {
                 return Err(Error::LockLost);
+            }
+            if file.sharing.get() == Sharing::Spoilt && !asks_for_others(lock) {
+                return Err(Refusal::LocksFull.into());
             }
             // The manager has forgotten a lost lock, but its owner has not. So this node keeps its other programs out itself.
             if file.locks.borrow().lost_in_the_way(lock).is_some() {
@@ -320,6 +322,9 @@ impl Locks {
         // Only a hole in the middle of a lock can be refused, so all of the range is still held.
         if unlocked != Err(Refusal::LocksFull) {
             file.locks.borrow_mut().remove(owner, &range);
+            if file.locks.borrow().is_empty() && file.sharing.take() == Sharing::Spoilt {
+                file.update_note();
+            }
             self.session.note_change_of_locks(file);
             self.waits.note_locks(file, owner);
         }

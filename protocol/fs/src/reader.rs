@@ -154,12 +154,10 @@ impl Reader {
     async fn check_snapshot(&self, opened: &OpenFile) -> Result<()> {
         let Some(version) = opened.snapshot.get() else { return Ok(()) };
         self.session.await_locks(None, &opened.user.into_iter().collect()).await;
-        match self.session.check_user(opened.user) {
-            Err(lost) if self.metadata.inode(opened.file().ino, None).await?.attr.version > version => {
-                return Err(lost);
-            }
-            Err(_) => {}
-            Ok(()) => opened.snapshot.set(None),
+        if !self.session.has_lost_database(opened.user) {
+            opened.snapshot.set(None);
+        } else if self.metadata.inode(opened.file().ino, None).await?.attr.version > version {
+            return Err(Error::LockLost);
         }
         Ok(())
     }

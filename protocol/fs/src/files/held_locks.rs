@@ -31,6 +31,16 @@ pub(crate) enum Sharer {
     Stranger,
 }
 
+/// Whether a file is the memory of such a database, which programs here are using.
+#[derive(Clone, Copy, Default, PartialEq, Eq)]
+pub(crate) enum Sharing {
+    #[default]
+    No,
+    Sound,
+    /// It may speak of writes that have been dropped.
+    Spoilt,
+}
+
 pub(crate) const SQLITE_PRESENCE_BYTE: u64 = 128;
 const LMDB_PRESENCE_BYTE: u64 = 0;
 
@@ -61,6 +71,10 @@ impl Holding {
 
     pub fn is_in_doubt(&self, lease: Option<LeaseId>) -> bool {
         !self.is_lost && Some(self.lease) != lease
+    }
+
+    pub fn is_in_database(&self) -> bool {
+        self.locks.iter().any(|lock| !lock.exclusive && is_of_presence(lock))
     }
 
     pub fn within(&self, range: &Range<u64>) -> impl Iterator<Item = &Lock> {

@@ -11,11 +11,15 @@
 //!
 //! Stores can also be dropped while the lock is valid, as when they find no room. The file's pages are then not filled again,
 //! and nobody may join, until all who were using it have closed it.
+//!
+//! They are not dropped for a lock that their user has lost on another file. The holder of a mutex in that memory would die
+//! without waking those who wait for it, and they would keep the database from everybody. If that loss costs any writes, the
+//! memory may be ahead of the database, and so grants no further lock until its programs have left.
 
 use larkfs_meta::{Lock, Refusal};
 
 use super::Locks;
-use crate::files::{File, OpenFile, SQLITE_PRESENCE_BYTE, Sharer, is_of_presence};
+use crate::files::{File, OpenFile, SQLITE_PRESENCE_BYTE, Sharer, Sharing, is_of_presence};
 use crate::reader::Versions;
 use crate::{Handle, Result};
 
@@ -26,9 +30,13 @@ const SQLITE_INDEX_PAGE_BYTES: u64 = 4 << 10;
 /// LMDB's lock file begins with this, in the byte order of its machine.
 const LMDB_MAGIC: u32 = 0xBEEF_C0DE;
 
+pub(super) fn asks_for_others(lock: &Lock) -> bool {
+    lock.exclusive && is_of_presence(lock)
+}
+
 /// A program has tested or tried `lock`, and has `found` somebody in its way or not.
 pub(super) fn note_question(opened: &OpenFile, lock: &Lock, found: Option<Sharer>) {
-    if lock.exclusive && is_of_presence(lock) {
+    if asks_for_others(lock) {
         opened.found_user.set(found);
     }
 }
@@ -42,7 +50,8 @@ impl Locks {
             locks.all().filter(|(owner, _)| *owner != lock.owner && owner.family == lock.owner.family);
         let neighbour = others.find(|(_, it)| !it.is_lost && it.within(&lock.range).next().is_some());
         // One that has lost stores leaves nothing behind that could be trusted.
-        let neighbour = neighbour.filter(|_| !self.files.has_failed_handle(file));
+        let neighbour = neighbour
+            .filter(|_| !self.files.has_failed_handle(file) && file.sharing.get() != Sharing::Spoilt);
         neighbour.map_or(Sharer::Stranger, |(_, it)| Sharer::Neighbour(it.lease))
     }
 
@@ -53,6 +62,7 @@ impl Locks {
         handle: Handle,
         opened: &OpenFile,
         lock: &Lock,
+        was_held: bool,
     ) -> Result<()> {
         let (file, found) = (opened.file(), opened.found_user.get());
         if lock.exclusive || !is_of_presence(lock) {
@@ -70,6 +80,16 @@ impl Locks {
             return Ok(());
         }
         // The question costs an absent machine its lock, so it is asked only about a database.
+        if was_held || self.may_join(file, lock, found).await? {
+            file.sharing.update(|it| if it == Sharing::No { Sharing::Sound } else { it });
+            return Ok(());
+        }
+        self.session.host().meters().add("client_databases_refused", 1);
+        tracing::debug!(ino = %file.ino, "a database that shares memory is or just was in use on another machine, or has lost stores");
+        Err(Refusal::LocksFull.into())
+    }
+
+    async fn may_join(&self, file: &File, lock: &Lock, found: Option<Sharer>) -> Result<bool> {
         let oldest = self.conflict(file, &Lock { exclusive: true, ..lock.clone() }).await?;
         let may_join = match (oldest, found) {
             (Some((node, _)), _) => node == self.session.view().me(),
@@ -80,11 +100,6 @@ impl Locks {
                 self.writer.gather_writes(file.ino).await?.is_none() && self.session.lease() == Some(lease)
             }
         };
-        if may_join && !self.files.has_failed_handle(file) {
-            return Ok(());
-        }
-        self.session.host().meters().add("client_databases_refused", 1);
-        tracing::debug!(ino = %file.ino, "a database that shares memory is or just was in use on another machine, or has lost stores");
-        Err(Refusal::LocksFull.into())
+        Ok(may_join && !self.files.has_failed_handle(file))
     }
 }

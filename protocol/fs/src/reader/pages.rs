@@ -33,7 +33,10 @@ impl Reader {
         let opened = self.files.opened(handle)?;
         let file = opened.file();
         self.session.acquire_map(file).await?;
-        self.check_snapshot(&opened).await?;
+        // Every mapping of the file shows these pages, whoever has asked for them.
+        for opened in self.files.handles_of(file) {
+            self.check_snapshot(&opened).await?;
+        }
         file.has_had_pages.set(true);
         let _or_they_show_where_they_would_land = self.place_appends(file, 0).await;
         self.read_pages(handle, offset, len).await

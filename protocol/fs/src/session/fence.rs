@@ -8,7 +8,7 @@ use std::collections::BTreeSet;
 use larkfs_meta::Token;
 
 use super::Session;
-use crate::files::{File, User};
+use crate::files::{File, Sharing, User};
 use crate::{Access, Error};
 
 impl Session {
@@ -56,6 +56,13 @@ impl Session {
         self.host().meters().add("client_writes_failed", 1);
         file.tenure.note_loss();
         self.fail_next_unlocks(file, users);
+        for memory in self.0.files.all().iter().filter(|it| it.sharing.get() == Sharing::Sound) {
+            if error == Error::LockLost && memory.locks.borrow().all().any(|(_, it)| it.user.is_among(users))
+            {
+                memory.sharing.set(Sharing::Spoilt);
+                memory.update_note();
+            }
+        }
     }
 
     /// An unlock may be the only call that can still tell these users of a loss.

@@ -35,6 +35,11 @@ impl Session {
         if has_lost { Err(Error::LockLost) } else { Ok(()) }
     }
 
+    /// Whether another machine may have changed a database that shares memory, while a program of this user's is in it.
+    pub fn has_lost_database(&self, user: Option<User>) -> bool {
+        self.relies_on(&user.into_iter().collect(), |holding| holding.is_lost && holding.is_in_database())
+    }
+
     pub fn holds_any_lock(&self, user: Option<User>) -> bool {
         let users = user.into_iter().collect();
         self.0

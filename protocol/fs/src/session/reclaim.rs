@@ -10,7 +10,7 @@ use larkfs_meta::{Change, Done, LockOwner};
 
 use super::{Order, Session};
 use crate::Error;
-use crate::files::{File, Holding, Open, is_of_presence};
+use crate::files::{File, Holding, Open};
 
 /// Thousands of locks may be settled one after another, and each waiter must not look at all of them every time.
 const LOOK_PAUSE: Duration = Duration::from_millis(10);
@@ -71,9 +71,7 @@ impl Session {
     /// The file may have a lock that is lost or in doubt.
     pub fn doubt_locks(&self, file: &File) {
         self.0.unsure_files.borrow_mut().insert(file.ino);
-        let is_in_database =
-            |it: &&Holding| it.locks.iter().any(|lock| !lock.exclusive && is_of_presence(lock));
-        for holding in file.locks.borrow().all().map(|(_, it)| it).filter(is_in_database) {
+        for holding in file.locks.borrow().all().map(|(_, it)| it).filter(|it| it.is_in_database()) {
             for opened in self.0.files.all().iter().flat_map(|file| self.0.files.handles_of(file)) {
                 if opened.user == Some(holding.user) && opened.snapshot.get().is_none() {
                     opened.snapshot.set(Some(opened.file().tenure.basis()));

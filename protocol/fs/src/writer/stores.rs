@@ -13,10 +13,10 @@ use larkfs_host::{Lane, Work};
 use larkfs_meta::{FILE_BYTES_MAX, InodeView, Refusal, Revocation};
 
 use super::{EDIT_CHARGE_BYTES_MIN, STUCK_RETRY_PAUSE, Writer};
-use crate::files::File;
 use crate::files::buffer::Merged;
 use crate::files::edit::Edit;
 use crate::files::stores::{StoredPage, Stores};
+use crate::files::{File, Sharing};
 use crate::reader::Plan;
 use crate::{Error, Place, Result};
 
@@ -40,9 +40,12 @@ impl Writer {
         let check_mappers = || {
             self.session.sync_lease();
             let mappers = self.files.mappers(&file);
-            mappers.iter().try_for_each(|opened| self.session.check_user(opened.user))?;
+            // A database's shared memory relies on its own lock alone.
+            let users = mappers.iter().filter_map(|it| it.user).filter(|_| file.sharing.get() == Sharing::No);
+            let users = Vec::from_iter(users);
+            users.iter().try_for_each(|&user| self.session.check_user(Some(user)))?;
             let checks = mappers.iter().map(|opened| file.check_no_lost_lock(opened.locker.get()));
-            checks.reduce(Result::or).unwrap_or(Err(Error::WritesLost)).map(|()| mappers)
+            checks.reduce(Result::or).unwrap_or(Err(Error::WritesLost)).map(|()| users)
         };
         let buffered = async {
             if offset.saturating_add(new.len() as u64) > FILE_BYTES_MAX {
@@ -58,7 +61,7 @@ impl Writer {
             // The marks take as much memory as the bytes, and so do the merged pages.
             let room = self.wait_for_room(&file, (3 * stores.bytes()).max(EDIT_CHARGE_BYTES_MIN)).await?;
             // Two holders that add one to the same count store the same bytes, and the later has lost its lock.
-            let users = check_mappers()?.into_iter().filter_map(|opened| opened.user);
+            let users = check_mappers()?;
             host.charge(Work::Bytes(stores.bytes()));
             file.has_had_pages.set(true);
             self.buffer_data(&file, None, users, Edit::Stores(stores), room, Revocation::Nothing);

@@ -1,11 +1,13 @@
 //! Programs that open a database which shares memory, with the calls that SQLite in WAL mode and LMDB make.
 
 use larkfs_base::{Bytes, Ino, KIB};
-use larkfs_fs::{Access, Error, Handle, Lock, LockFamily, LockOwner, Refusal};
+use larkfs_fs::{Access, Error, Handle, Lock, LockFamily, LockOwner, Place, Refusal};
 
-use crate::cluster::{LEASE_ENDS, Workstation, cluster};
+use crate::cluster::{LEASE_ENDS, Shorthand, Workstation, cluster, open_with_token};
 
 const REFUSED: Result<(), Error> = Err(Error::Refused(Refusal::LocksFull));
+
+const LMDB_MAGIC: &[u8] = &0xBEEF_C0DE_u32.to_ne_bytes();
 
 #[derive(Clone, Copy, Debug)]
 enum Database {
@@ -26,7 +28,7 @@ impl Database {
     fn create(self, ws: &Workstation) -> Ino {
         let contents = match self {
             Database::Sqlite { index_bytes } => vec![0; index_bytes],
-            Database::Lmdb => 0xBEEF_C0DE_u32.to_ne_bytes().into(),
+            Database::Lmdb => LMDB_MAGIC.into(),
         };
         ws.save(Ino::ROOT, "memory", Bytes::from(contents))
     }
@@ -35,7 +37,8 @@ impl Database {
         let byte = if matches!(self, Database::Lmdb) { 0 } else { 128 };
         let owner = LockOwner { family: LockFamily::Fcntl, id: pid.into() };
         let shared = Lock { owner, range: byte..byte + 1, exclusive: false, pid };
-        Program { ws, database: self, handle: ws.open(ino, Access::ReadWrite), shared }
+        let handle = ws.run(async move |fs| fs.as_user(0).open(ino, Access::ReadWrite).await).unwrap();
+        Program { ws, database: self, handle, shared }
     }
 }
 
@@ -121,6 +124,72 @@ fn a_second_machine_is_refused_while_a_block_of_the_index_is_saved_in_part() {
     let second = database.open(&ws[1], ino, 2);
     assert!(!second.is_first());
     assert_eq!(second.join(), REFUSED);
+}
+
+#[test]
+fn memory_outlasts_a_lost_lock_on_another_file_but_is_not_joined_if_that_has_cost_writes() {
+    for (seed, (database, costs_writes)) in
+        (0..).zip(DATABASES.into_iter().flat_map(|it| [(it, false), (it, true)]))
+    {
+        let (world, ws) = cluster(seed, 5);
+        let (ino, other) = (database.create(&ws[0]), ws[0].save(Ino::ROOT, "other", "old".into()));
+        let user = database.open(&ws[4], ino, 1).start();
+        let (memory, lock) =
+            (user.handle, Lock { range: 0..u64::MAX, exclusive: true, ..user.shared.clone() });
+        let locked = ws[4].run(async move |fs| {
+            let locked = open_with_token(&fs.as_user(0), other).await;
+            fs.as_user(0).lock(locked, lock, false).await.unwrap();
+            fs.fill_pages(memory, 0, 4).await.unwrap();
+            locked
+        });
+        if costs_writes {
+            ws[4].run(async move |fs| fs.put(locked, Place::At(0), "new".into()).await).unwrap();
+        }
+        let store = || ws[4].run(async move |fs| fs.write_stores(ino, 0, None, LMDB_MAGIC.into()).await);
+        store().unwrap();
+        world.isolate(&ws[4].computer);
+        ws[1].contest_lock(other, LockFamily::Fcntl);
+        world.heal();
+        world.run_for(LEASE_ENDS);
+        assert_eq!(store(), Ok(()), "{database:?}");
+        world.run_for(LEASE_ENDS);
+        assert!(ws[4].run(async move |fs| fs.fill_pages(memory, 0, 4).await).is_ok(), "{database:?}");
+        ws[4].run(async move |fs| fs.release(locked));
+
+        let newcomer = database.open(&ws[4], ino, 2);
+        assert!(!newcomer.is_first());
+        assert_eq!(newcomer.join(), if costs_writes { REFUSED } else { Ok(()) }, "{database:?}");
+        ws[4].run(async move |fs| fs.release(memory));
+        newcomer.leave();
+        world.run_for(LEASE_ENDS);
+        database.open(&ws[4], ino, 3).start();
+    }
+}
+
+#[test]
+fn nobody_fills_the_pages_of_a_reader_whose_snapshot_another_machine_has_overwritten() {
+    let (world, ws) = cluster(0, 5);
+    let (memory, rows) = (Database::Lmdb.create(&ws[0]), ws[0].save(Ino::ROOT, "rows", "old".into()));
+    let open = |uid| ws[4].run(async move |fs| fs.as_user(uid).open(rows, Access::Read).await).unwrap();
+    let fill = |handle| ws[4].run(async move |fs| fs.fill_pages(handle, 0, 3).await).map(|it| it.to_bytes());
+    let (_reader, its_rows) = (Database::Lmdb.open(&ws[4], memory, 1).start(), open(0));
+    assert_eq!(fill(its_rows), Ok("old".into()));
+    world.isolate(&ws[4].computer);
+    world.run_for(LEASE_ENDS);
+    Database::Lmdb.open(&ws[1], memory, 2).start().leave();
+    let rewritten = ws[1].open(rows, Access::Write);
+    ws[1]
+        .run(async move |fs| {
+            fs.put(rewritten, Place::At(0), "new".into()).await.and(fs.fsync(rewritten).await)
+        })
+        .unwrap();
+    world.heal();
+    world.run_for(LEASE_ENDS);
+
+    let strangers = open(7);
+    assert_eq!([its_rows, strangers].map(fill), [Err(Error::LockLost), Err(Error::LockLost)]);
+    ws[4].run(async move |fs| fs.release(its_rows));
+    assert_eq!(fill(strangers), Ok("new".into()));
 }
 
 #[test]
