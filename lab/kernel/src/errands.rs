@@ -211,7 +211,7 @@ impl Kernel for Linux {
     }
 
     fn system_call(&self, origin: Origin) -> Finished<SystemCall> {
-        ready(self.system_calls.borrow().get(&origin.thread).copied().unwrap_or(SystemCall::Unknown))
+        ready(self.system_calls.borrow().get(&origin.thread).copied().unwrap_or(SystemCall::UNSEEN))
             .boxed_local()
     }
 

@@ -206,13 +206,14 @@ def a_write_goes_where_its_flags_say_or_nowhere_after_a_resize(a, b, *_):
     shapes = [
         (0, os.RWF_APPEND, lambda: os.truncate(a / "f", 1), b"o", b"oTWO"),
         (0, os.RWF_APPEND, lambda: os.truncate(a / "f", 8), b"one \0\0\0\0", b"one \0\0\0\0TWO"),
-        (0, 0, lambda: os.truncate(a / "f", 1), None, b"o\0\0\0TWO"),
-        (os.O_APPEND, 0, lambda: append(a / "f", b"two."), None, b"one two.TWO"),
+        (0, 0, lambda: os.truncate(a / "f", 1), b"o", b"o\0\0\0TWO"),
+        (os.O_APPEND, 0, lambda: append(a / "f", b"two."), b"one two.", b"one two.TWO"),
         *[(os.O_APPEND, RWF_NOAPPEND, lambda: append(a / "f", b"two."), b"one two.", b"one TWO.")] * HAS_NOAPPEND,
     ]
     writes = [mixed_aio_write if it == aio_write else it for it in ASYNCHRONOUS_WRITES]
     for write, (mode, flags, resize, if_refused, wanted), is_paused in itertools.product(writes, shapes, [False, True]):
-        if is_paused and write != ring_write:
+        # Such a write, at the very end that a paused node has missed, cannot be told from an append (L8).
+        if is_paused and (write != ring_write or flags == RWF_NOAPPEND and IS_NEW_MOUNT):
             continue
         with descriptor(b / "f", os.O_TRUNC | mode) as file:
             os.write(file, b"one "), os.fsync(file)
@@ -222,10 +223,10 @@ def a_write_goes_where_its_flags_say_or_nowhere_after_a_resize(a, b, *_):
             except OSError as refusal:
                 error = refusal
             if error:
-                # A plain write in a batch with appends to its file cannot be told from them.
-                assert error.errno in (errno.EAGAIN, errno.EOPNOTSUPP) and (if_refused or write == mixed_aio_write), error
-                if if_refused:
-                    equal((a / "f").read_bytes(), if_refused)
+                # The old mount cannot tell a plain write from the appends in its batch.
+                may_be_refused = is_paused and not mode if IS_NEW_MOUNT else flags or write == mixed_aio_write
+                assert error.errno in (errno.EAGAIN, errno.EOPNOTSUPP) and may_be_refused, error
+                equal((a / "f").read_bytes(), if_refused)
                 if flags == RWF_NOAPPEND:
                     continue
                 call()

@@ -117,13 +117,15 @@ def nodes_that_stream_into_one_block_keep_their_bytes(*dirs):
 
 
 @scenario
-def a_file_gets_the_time_of_its_last_write(a, *_):
+def a_file_gets_a_time_between_its_last_write_and_its_close(a, *_):
     for turn in range(20):
         with opened(a / str(turn), "wb") as file:
             size = stream(file, 0, 5)
             before = time.time_ns()
             stream(file, size, 1)
-            after = time.time_ns()
+            if turn % 2:
+                assert before <= os.fstat(file.fileno()).st_mtime_ns <= time.time_ns()
+        after = time.time_ns()
         assert before <= (a / str(turn)).stat().st_mtime_ns <= after
 
 

@@ -69,7 +69,7 @@ impl Vfs {
     /// only a `stat` is worth a call to its manager.
     async fn with_times_for(&self, origin: Origin, dir: Attr) -> Result<Attr> {
         match self.kernel.system_call(origin).await {
-            SystemCall::Stat | SystemCall::Unknown => Ok(self.client.getattr_afresh(dir.ino).await?),
+            SystemCall::Stat | SystemCall::Unknown { .. } => Ok(self.client.getattr_afresh(dir.ino).await?),
             _ => Ok(dir),
         }
     }

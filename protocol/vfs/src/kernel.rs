@@ -39,11 +39,14 @@ pub enum SystemCall {
         appends: Option<bool>,
     },
     Other,
-    /// The thread cannot be seen, or its call's arguments are in memory, as for io_uring and AIO.
-    Unknown,
+    Unknown {
+        /// The call's arguments are in memory, as for io_uring and AIO. Otherwise the thread cannot be seen.
+        is_asynchronous: bool,
+    },
 }
 
 impl SystemCall {
+    pub const UNSEEN: SystemCall = SystemCall::Unknown { is_asynchronous: false };
     pub const PLAIN_WRITE: SystemCall = SystemCall::Write { parts: 1, appends: None };
 }
 

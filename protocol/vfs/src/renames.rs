@@ -132,7 +132,7 @@ impl Vfs {
             if other != *place && !(attr.nlink > 1 && is_true().await) {
                 return matches!(
                     self.kernel.system_call(origin).await,
-                    SystemCall::Rename | SystemCall::Unknown
+                    SystemCall::Rename | SystemCall::Unknown { .. }
                 );
             }
         }

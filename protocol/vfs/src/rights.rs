@@ -88,7 +88,8 @@ impl Vfs {
         file: &Attr,
         flags: OpenFlags,
     ) -> Result<()> {
-        let is_unseen_root = origin.uid == 0 && self.kernel.system_call(origin).await == SystemCall::Unknown;
+        let is_unseen_root =
+            origin.uid == 0 && matches!(self.kernel.system_call(origin).await, SystemCall::Unknown { .. });
         let caller = match self.kernel.caller(origin) {
             Caller { is_hidden, uid, .. } if is_hidden || is_unseen_root => {
                 Caller { uid, groups: vec![origin.gid], is_hidden: true, ..Caller::default() }

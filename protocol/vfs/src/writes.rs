@@ -205,8 +205,9 @@ impl Vfs {
         let (_changing, _no_write_backs) = (pages.begin_change(), Stores::begin_truncation(&pages));
         let truncated = async {
             pages.writing.stores.taken().await;
-            if let Some(size) = set.size.filter(|_| fh.is_some())
-                && let Some(unchanged) = self.vet_truncation(origin, &pages, size).await?
+            if let Some((size, fh)) = set.size.zip(fh)
+                && let Some(unchanged) =
+                    self.vet_truncation(origin, &pages, fh.handle(), size, set.revoke).await?
             {
                 return Ok::<_, Error>(unchanged);
             }

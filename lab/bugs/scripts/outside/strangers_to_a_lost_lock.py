@@ -82,7 +82,7 @@ def verdict(stranger, can_heir_make):
 
 def epoll(cluster, a, b, c):
     _, can_heir_make = lose_a_lock(cluster, a, b, hold_an_epoll)
-    return verdict(Program(hold_an_epoll, lambda _: can_stranger_make(f"{a}.new")), can_heir_make)
+    return verdict(Program(lambda: (become(STRANGER), hold_an_epoll()), lambda _: can_make(f"{a}.new")), can_heir_make)
 
 
 def thread(cluster, a, b, c):

@@ -4,6 +4,7 @@ A thread has one request at a time, of at most 1 MiB, so it takes over 500 of th
 With `sendfile`, one such call is then made too, and is the only one that is judged.
 With `old_kernel`, the nodes cannot raise the limit on a request's pages, and some calls append a record that the kernel splits.
 That needs a mount namespace of its own.
+With `refusable`, the calls beyond the first 512 may give `ENOMEM` or a short count, if the file then has just what they have reported.
 Exits 1 if a call gives `ENOMEM`, is short or writes other bytes, or if the node has grown beyond the share.
 """
 import errno, os, resource, signal, sys, threading, time
@@ -35,9 +36,15 @@ def case(cluster):
         call = CALLS[number % len(CALLS)]
         if "old_kernel" in sys.argv and number % 16 == 2:
             call, data = append_record, data[:500_000]
-        if call(file, data) != len(data):
-            faults.append("a short count")
-        elif Path(f"{cluster.mounts[0]}/{number}").read_bytes() != b"." + data:
+        try:
+            count = call(file, data)
+        except OSError as error:
+            if error.errno != errno.ENOMEM:
+                raise
+            count = 0
+        if count != len(data):
+            (refused if "refusable" in sys.argv else faults).append("a short count" if count else "ENOMEM")
+        if Path(f"{cluster.mounts[0]}/{number}").read_bytes() != b"." + data[:count]:
             faults.append("other bytes")
         os.ftruncate(file, 0)
 
@@ -53,7 +60,7 @@ def case(cluster):
     *files, last = each(create, range(THREADS + 1), 8)
     [cluster.processes[other].send_signal(signal.SIGSTOP) for other in (1, 2)]
     threading.stack_size(1 << 18)
-    faults = []
+    faults, refused = [], []
     threads = [start(lambda it=it: write(*it)) for it in enumerate(files)]
     time.sleep(1)
     if "sendfile" in sys.argv:
@@ -64,8 +71,8 @@ def case(cluster):
     most = int(Path(f"/proc/{cluster.processes[0].pid}/status").read_text().split("VmHWM:")[1].split()[0]) >> 10
     [cluster.processes[other].send_signal(signal.SIGCONT) for other in (1, 2)]
     [thread.join() for thread in threads]
-    say(f"the node had {most} MiB while they waited, and {len(faults)} of {THREADS} writes gave {sorted(set(faults))}")
-    return bool(faults) or most > 1000
+    say(f"the node had {most} MiB while they waited, and {len(faults)} of {THREADS} writes gave {sorted(set(faults))}; {len(refused)} were refused")
+    return bool(faults) or len(refused) > THREADS - 512 or most > 1000
 
 
 if "old_kernel" in sys.argv and os.path.exists(LIMIT):

@@ -1,6 +1,6 @@
-"""On a machine that is cut off, an `fsync` makes way for a killed program, and its own program is then killed too.
+"""On a machine that is cut off, one program waits in `fsync` and another behind it. The second is killed, and then the first.
 
-Its write is dropped. Exits 1 if the file's next `fsync` does not say so.
+Its write had returned, and was not saved yet. Exits 1 if that is missing, and the file's next `fsync` does not say so.
 """
 import os, signal, time
 from common import judge, say
@@ -12,7 +12,7 @@ def case(cluster):
         def run():
             os.close(go)
             file = os.open(path, os.O_RDWR)
-            os.write(file, b"old"), os.write(opened, b"."), os.read(gate, 1), time.sleep(delay), os.pwrite(file, data, 0), libc.fsync(file)
+            os.write(file, data), os.write(opened, b"."), os.read(gate, 1), time.sleep(delay), libc.fsync(file)
         child = in_child(run)
         os.read(has_opened, 1)
         return child
@@ -26,7 +26,7 @@ def case(cluster):
 
     path, (gate, go), (has_opened, opened) = f"{cluster.mounts[0]}/f", os.pipe(), os.pipe()
     save(path, b"old")
-    second, first = start(b"", 1), start(b"new", 0)
+    second, first = start(b"old", 1), start(b"new", 0)
     others(signal.SIGSTOP), time.sleep(4), os.close(go), time.sleep(4)
     kill(second), time.sleep(1), kill(first), time.sleep(1)
     # The others must find that it is away.

@@ -2,6 +2,7 @@
 
 The arguments name the ways. With `held`, the programs work in the mount, so that the guard traces them. Exits 1 if a program is still there 20 s after it was killed,
 or if a live one beside it notices anything but the wait.
+Those 20 s begin only when the live ones have been killed too, with `then_the_others`, or when the cluster is back, with `then_back`.
 """
 import ctypes, mmap, os, signal, sys, time
 from pathlib import Path
@@ -76,7 +77,7 @@ def case(cluster):
     def survivors():
         return [name for name, child in victims.items() if not os.waitid(os.P_PID, child, os.WEXITED | os.WNOHANG | os.WNOWAIT)]
 
-    names, (gate, go), (has_opened, opened) = [it for it in sys.argv[1:] if it != "held"], os.pipe(), os.pipe()
+    names, (gate, go), (has_opened, opened) = [it for it in sys.argv[1:] if it in WAYS], os.pipe(), os.pipe()
     if is_held := "held" in sys.argv:
         os.mkdir(f"{cluster.mounts[1]}/work")
     for name in names:
@@ -86,14 +87,20 @@ def case(cluster):
     others(signal.SIGSTOP), time.sleep(4), os.close(go), time.sleep(4)
     waiting = survivors()
     [os.kill(child, signal.SIGKILL) for child in victims.values()]
+    if "then_the_others" in sys.argv:
+        time.sleep(1), [os.kill(child, signal.SIGKILL) for child in bystanders]
+        victims |= {f"the one before {name}": child for name, child in zip(names, bystanders)}
+        bystanders = []
+    elif "then_back" in sys.argv:
+        time.sleep(1), others(signal.SIGCONT)
     cluster.wait(lambda: not survivors(), 20)
     left = survivors()
     others(signal.SIGCONT)
     [os.waitpid(child, 0) for child in victims.values()]
     harmed = [child for child in bystanders if os.waitstatus_to_exitcode(os.waitpid(child, 0)[1]) != WENT_WELL]
-    if "behind_append" in names and contents(f"{cluster.mounts[1]}/behind_append", 4 * MIB) != b"y":
+    if bystanders and "behind_append" in names and contents(f"{cluster.mounts[1]}/behind_append", 4 * MIB) != b"y":
         harmed.append("the append")
-    if "behind_fsync" in names and contents(f"{cluster.mounts[1]}/behind_fsync", 0, 1) != b"y":
+    if bystanders and "behind_fsync" in names and contents(f"{cluster.mounts[1]}/behind_fsync", 0, 1) != b"y":
         harmed.append("the fsync")
     say(f"of {waiting}, these could not be killed: {left}, and {len(harmed)} others were harmed")
     return 2 if waiting != names else bool(left or harmed)

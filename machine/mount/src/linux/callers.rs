@@ -104,10 +104,11 @@ pub fn is_capable(origin: Origin, capability: CapabilitySet) -> bool {
 
 pub async fn system_call(host: Host, thread: u32) -> SystemCall {
     loop {
+        let Some(call) = read(thread, "syscall") else { return SystemCall::UNSEEN };
         // A worker of io_uring has no program counter, and shows whichever call its process was in when it was made.
-        let Some(call) = read(thread, "syscall").filter(|call| !call.ends_with(" 0x0\n")) else {
-            return SystemCall::Unknown;
-        };
+        if call.ends_with(" 0x0\n") {
+            return SystemCall::Unknown { is_asynchronous: true };
+        }
         match call.split_whitespace().next().unwrap_or_default().parse() {
             Ok(number) if RENAMES.contains(&number) => return SystemCall::Rename,
             Ok(number) if CHOWNS.contains(&number) => return SystemCall::Chown,
@@ -119,9 +120,11 @@ pub async fn system_call(host: Host, thread: u32) -> SystemCall {
                     .nth_back(1)
                     .is_some_and(|stack| stack.len() <= "0xffffffff".len()) =>
             {
-                return SystemCall::Unknown;
+                return SystemCall::UNSEEN;
             }
-            Ok(libc::SYS_io_submit | libc::SYS_io_uring_enter) => return SystemCall::Unknown,
+            Ok(libc::SYS_io_submit | libc::SYS_io_uring_enter) => {
+                return SystemCall::Unknown { is_asynchronous: true };
+            }
             Ok(libc::SYS_ftruncate) => return SystemCall::Truncate,
             Ok(
                 libc::SYS_write

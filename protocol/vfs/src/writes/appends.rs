@@ -10,7 +10,7 @@ use std::ops::{Range, RangeInclusive};
 use std::rc::Rc;
 
 use futures::future::OptionFuture;
-use larkfs_fs::{Attr, Handle, Place, Seek, WriteMode};
+use larkfs_fs::{Allocate, Attr, Handle, Place, Revocation, Seek, WriteMode};
 use larkfs_host::Signal;
 
 use crate::error::{Error, Result};
@@ -75,10 +75,16 @@ impl Vfs {
         let call = if is_clear { SystemCall::PLAIN_WRITE } else { self.kernel.system_call(origin).await };
         let appends = match call {
             SystemCall::Write { appends, .. } => appends.unwrap_or(has_o_append),
-            // io_uring may write on a thread's way out of any call.
-            _ if has_o_append => may_append,
+            // io_uring may write on a thread's way out of any call. Without errands, former ends are forgotten too soon.
+            _ if has_o_append => may_append || !self.kernel.abilities().runs_errands,
             _ if !Box::pin(self.could_have_come_first(pages, handle, aim)).await => {
-                return Err(Box::pin(self.refuse_in_doubt(pages)).await);
+                Box::pin(self.settle_unasked(pages.vnode())).await;
+                // The size may not fall while this call has a page.
+                if self.kernel_sizes(pages.vnode()).contains(&offset) {
+                    self.settle_after_lock(pages.vnode());
+                }
+                former.checked_at_lapse.set(self.lapses.count());
+                return Err(refusal(call));
             }
             _ => false,
         };
@@ -92,18 +98,25 @@ impl Vfs {
         &self,
         origin: Origin,
         pages: &FilePages,
+        handle: Handle,
         size: u64,
+        revoke: Revocation,
     ) -> Result<Option<Attr>> {
-        if !self.was_end(pages, size).await || self.kernel.system_call(origin).await == SystemCall::Truncate {
+        if !self.was_end(pages, size).await {
+            return Ok(None);
+        }
+        let call = self.kernel.system_call(origin).await;
+        if call == SystemCall::Truncate {
             return Ok(None);
         }
         self.client.save(pages.vnode().ino()).await?;
-        let attr = self.client.peek(pages.vnode().ino()).await?;
-        if attr.size != size {
+        if self.client.peek(pages.vnode().ino()).await?.size != size {
             self.settle_after_lock(pages.vnode());
-            return Err(Error::TryAgain);
+            return Err(refusal(call));
         }
-        Ok(Some(attr))
+        // This changes only what a truncation to the same size does: the times and the privileges.
+        self.client.fallocate(handle, 0..1, Allocate { zero: false, grow: false, revoke }).await?;
+        Ok(Some(self.client.peek(pages.vnode().ino()).await?))
     }
 
     async fn was_end(&self, pages: &FilePages, offset: u64) -> bool {
@@ -129,18 +142,13 @@ impl Vfs {
         next_data >= Some(aim.end) && pages.writing.former_ends.checked_at_lapse.get() == self.lapses.count()
     }
 
-    async fn refuse_in_doubt(&self, pages: &FilePages) -> Error {
-        self.settle_unasked(pages.vnode()).await;
-        pages.writing.former_ends.checked_at_lapse.set(self.lapses.count());
-        Error::TryAgain
-    }
-
     /// The node may change the kernel's size, without the inode's lock, until the result is dropped.
     pub(crate) fn begin_resizing(&self, pages: Rc<FilePages>, sizes: RangeInclusive<u64>) -> impl Drop {
         let sizes = Rc::new(RefCell::new(vec![sizes]));
         pages.writing.former_ends.sizes.borrow_mut().push(sizes.clone());
         scopeguard::guard(sizes, move |sizes| {
             let (vnode, sizes) = (pages.vnode(), Rc::downgrade(&sizes));
+            let next_piece = pages.writing.former_ends.next_piece.get();
             let passed = self
                 .client
                 .is_open_for_writing(vnode.ino())
@@ -149,8 +157,14 @@ impl Vfs {
                 OptionFuture::from(passed).await;
                 let former = &pages.writing.former_ends;
                 former.sizes.borrow_mut().retain(|it| !sizes.ptr_eq(&Rc::downgrade(it)));
+                former.next_piece.update(|it| it.filter(|_| it != next_piece));
                 former.changed.notify();
             })
         })
     }
+}
+
+/// The error after which such a call is commonly made again. The kernel does that itself for direct I/O through io_uring.
+fn refusal(call: SystemCall) -> Error {
+    if call == SystemCall::UNSEEN { Error::Interrupted } else { Error::TryAgain }
 }
