@@ -56,6 +56,21 @@ def stores_that_the_keeper_has_taken_are_saved_once_the_node_is_back(a, b, *_):
 
 
 @scenario
+def an_unmapping_waits_for_a_node_that_is_away_and_its_pages_stay_out_of_sight(a, b, *_):
+    for by, pages in ("pause", 1), ("cut", 256):
+        (a / by).write_bytes(b"o" * MIB)
+        begin = f"m = Mapping(f := os.open('{by}', O_RDWR), 1 << 20, True)", "os.close(f)"
+        with Actor(b, *begin) as job, Actor(b, *begin, "m.load(0, 1 << 20)") as looker:
+            job.does(f"m.store(0, b's' * {pages} * 4096)")
+            with down(1, by=by):
+                job.begins("m.__exit__()")
+                time.sleep(LAPSE_SECONDS)
+                assert_waits(looker, f"m.load({pages} * 4096 - 1, 1)")
+                assert not job.has_answered(0), "munmap has returned with its stores unsaved"
+            equal((job.answer(), (a / by).read_bytes().count(b"s"), looker.answer()), (None, pages * 4096, b"s"))
+
+
+@scenario
 def many_dirty_pages_do_not_keep_the_page_behind_them_in_sight(a, b, *_):
     sh("truncate --size 257M f", a)
     with Actor(b, "m = Mapping(os.open('f', O_RDWR), 257 << 20, True)", "m.load(256 << 20, 1)") as job:

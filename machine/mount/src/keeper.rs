@@ -8,7 +8,7 @@ mod root;
 mod stand_in;
 mod sweep;
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::os::fd::{AsFd, BorrowedFd, OwnedFd};
 use std::sync::Arc;
 use std::sync::atomic::AtomicBool;
@@ -86,7 +86,7 @@ pub fn keeper() -> io::Result<()> {
             begin_lapse(&connection, &mut sweep);
         }
         let is_lapsed = shared.deadline().is_none();
-        let can_collect = is_lapsed && stand_in.act(&sweep);
+        let can_collect = is_lapsed && stand_in.act(&mut sweep);
         let is_swept = bar.update() & sweep.advance(&shared.slots);
         if is_swept {
             shared.swept.fetch_max(lapse, SeqCst);
@@ -122,16 +122,17 @@ fn note_end_of_node(shared: &Shared) {
 
 fn begin_lapse(Connection { device, shared, .. }: &Connection, sweep: &mut Sweep) {
     shared.slots.in_use().filter(|slot| slot.is_being_filled()).for_each(|Slot { reply, .. }| reply.spoil());
-    let mut ranks = BTreeMap::new();
+    let (mut ranks, mut lingering) = (BTreeMap::new(), BTreeSet::new());
     for (_, note) in shared.notes.cells() {
         match note {
             Some(Note::Timed(vnode)) => _ = caches::expire(device.0.as_fd(), vnode),
             Some(Note::Open(open)) if !open.is_directory => _ = ranks.entry(open.vnode).or_default(),
             Some(Note::Slow(vnode, rank)) => _ = ranks.insert(vnode, rank),
+            Some(Note::Lingering(vnode)) => _ = lingering.insert(vnode),
             _ => {}
         }
     }
-    sweep.begin(ranks);
+    sweep.begin(ranks, lingering);
 }
 
 /// The socket that the node holds until it ends. systemd passes it, or else the node does as standard input.

@@ -226,7 +226,13 @@ impl Logic {
         while shared.slots.in_use().any(is_under_way) && self.host.now() < give_up_at {
             self.host.sleep(LOOK_INTERVAL).await;
         }
-        self.suspend().await
+        self.suspend().await;
+        // The next process would take an unanswered one for lost.
+        let is_anchor =
+            |slot: &Slot| !slot.is_answered() && slot.request().is_some_and(|it| it.is_write_back());
+        while shared.slots.in_use().any(is_anchor) && self.host.now() < give_up_at {
+            self.host.sleep(LOOK_INTERVAL).await;
+        }
     }
 
     /// When a machine wakes, its programs run as soon as the keeper does, and would see pages that are hours old.

@@ -279,7 +279,9 @@ impl Locks {
             return written;
         }
         join_all(mapped.iter().map(|file| self.session.collect_stores(file.ino))).await;
-        written.and(self.save_writes_of(user, locked, is_going).await)
+        let stored = self.save_writes_of(user, locked, is_going).await;
+        join_all(mapped.iter().map(|file| self.writer.await_others_pages(file.ino))).await;
+        written.and(stored)
     }
 
     async fn save_writes_of(&self, user: User, locked: Ino, is_going: bool) -> Result<()> {

@@ -149,7 +149,7 @@ impl Vfs {
             pages.writing.former_ends.checked_at_lapse.set(self.lapses.count());
         }
         if flags.access == AccessMode::ReadWrite {
-            pages.writing.stores.add_mapper(fh, false);
+            pages.writing.stores.add_mapper(fh);
         }
         fh
     }

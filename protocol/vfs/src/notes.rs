@@ -20,6 +20,8 @@ pub enum Note {
     Slow(Vnode, u8),
     /// The open file has grown during the latest lapse.
     Outgrown(Vnode),
+    /// A program may have it mapped for writing, and no descriptor whose `close` would wait for the save.
+    Lingering(Vnode),
     /// It is open, and a mapping of it has been stored to.
     StoredTo {
         vnode: Vnode,

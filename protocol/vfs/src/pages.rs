@@ -139,6 +139,10 @@ impl FilePages {
             || self.filled_at.get().is_some_and(|at| self.host.now() - at < READING_PAUSE_MAX)
     }
 
+    pub fn locked(&self) -> Vec<Range<u64>> {
+        self.locked.borrow().iter().map(|it| it.bytes.clone()).collect()
+    }
+
     pub fn has_request_from(&self, offset: u64) -> bool {
         self.locked.borrow().iter().any(|it| it.bytes.end > offset)
     }
@@ -275,7 +279,8 @@ impl FilePages {
         }
     }
 
-    async fn await_answers(&self) {
+    /// Waits for the fills that have begun to be served.
+    pub async fn await_answers(&self) {
         let latest = || self.locked.borrow().iter().filter_map(|it| it.served_until.get()).max();
         while let Some(until) = latest()
             && self.host.until(until, self.changed.notified()).await.is_ok()

@@ -19,7 +19,7 @@ impl Vfs {
             match note {
                 Note::Timed(vnode) => _ = self.kernel.expire(vnode),
                 Note::Named(vnode) => named.push((vnode, noted)),
-                Note::Slow(..) | Note::Outgrown(_) => {}
+                Note::Slow(..) | Note::Outgrown(_) | Note::Lingering(_) => {}
                 Note::StoredTo { vnode, is_retired } => stored_to.push((vnode, is_retired, noted)),
                 Note::Bookmark { fh, offset, part, bytes } => {
                     bookmarks.insert((fh, offset, part), (bytes, noted));
@@ -34,7 +34,8 @@ impl Vfs {
                         pages.note_present(&WHOLE_FILE);
                         pages.padding.note_cached_handle();
                         if open.flags.access == AccessMode::ReadWrite {
-                            pages.writing.stores.add_mapper(open.fh, true);
+                            pages.writing.stores.add_mapper(open.fh);
+                            self.note_close(&pages, open.fh);
                         }
                     }
                 }

@@ -9,9 +9,11 @@
 //! | `appends` | Which writes are appends. |
 //! | `pauses` | Taking the inode's lock, so that a token goes between two calls. |
 //! | `stores`, `originals` | Stores to mappings, and what their pages held before. |
+//! | `partings` | Dropping what can be dropped, while dirty pages wait for another machine. |
 
 mod appends;
 mod originals;
+mod partings;
 mod pauses;
 mod stores;
 
@@ -284,7 +286,7 @@ impl Vfs {
     /// Comes with each `close`. Also lets go of the `fcntl` locks that `lock_owner` has on the file.
     pub async fn flush(&self, _: Origin, vnode: Vnode, fh: Fh, lock_owner: u64) -> Result<()> {
         let Some(pages) = self.pages.of(vnode).filter(|_| fh != Fh::OF_ERRANDS) else { return Ok(()) };
-        pages.writing.stores.note_close(fh);
+        self.note_close(&pages, fh);
         pages.writing.closed.borrow_mut().insert(fh);
         let owner = LockOwner { family: LockFamily::Fcntl, id: lock_owner };
         let flushed = self.client.flush(self.handle_after_stores(vnode, fh).await, Some(owner));

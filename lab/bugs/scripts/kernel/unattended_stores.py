@@ -44,6 +44,24 @@ def exits_side_by_side(_, a, b, c):
     return any(counts), f"after each exit, so many of 8 places were still zero: {counts}"
 
 
+def saves_side_by_side(_, a, b, c, pages=2048, end=Map.sync):
+    """Two machines store to the same pages, and save them at once. Each save must be in the other's mapping as it returns."""
+    def work(here, number):
+        map = only_mapped(paths[here], pages * PAGE)
+        [map.store(at + here, bytes([number])) for at in range(0, pages * PAGE, PAGE)], ready.wait(30), end(map)
+        return watched[1 - here].load(last + here, 1)[0] != number
+    paths, ready, last = (a, b), threading.Barrier(2), (pages - 1) * PAGE
+    save(c, bytes(pages * PAGE))
+    watched, old = [Map(os.open(path, os.O_RDONLY), pages * PAGE, mmap.PROT_READ) for path in paths], 0
+    for number in range(1, 11):
+        old += sum(common.each(lambda here: work(here, number), range(2)))
+    return old, f"{old} of 20 saves were missing from the other machine's mapping"
+
+
+def unmappings_side_by_side(cluster, a, b, c):
+    return saves_side_by_side(cluster, a, b, c, 4, Map.unmap)
+
+
 def exits_just_after_a_drop(cluster, a, b, c):
     """Another machine's save takes a program's dirty pages. The program then exits, and its node is killed at once."""
     def fill():
@@ -355,7 +373,7 @@ def counter_of_short_jobs(_, a, b, c):
     return count != 100, f"100 jobs counted to {count}"
 
 
-main([exits_side_by_side, exits_just_after_a_drop, exits_as_its_manager_changes, exits_after_storing_through_a_drop,
+main([exits_side_by_side, saves_side_by_side, unmappings_side_by_side, exits_just_after_a_drop, exits_as_its_manager_changes, exits_after_storing_through_a_drop,
       saves_beside_endless_stores, exits_as_its_lease_lapses, exits_while_saves_stand_still, crossed_files, killed_during_a_pause, killed_with_only_a_mapping, killed_with_many_pages,
       killed_with_many_pages_and_its_descriptor, killed_with_many_files, killed_worker, exits_during_a_pause,
       exits_with_many_pages, killed_beside_a_live_mapper, worker_outlives_its_killed_parent, passed_descriptor,

@@ -1,13 +1,12 @@
 //! What the keeper does with requests during a lapse. It understands no data, so it spools them for the node.
 //!
-//! It answers only its own calls; write-backs, which the sweep waits for; calls that keep a killed program from ending; and,
+//! It answers only its own calls; write-backs that the sweep waits for; calls that keep a killed program from ending; and,
 //! once no node is expected any more, all the rest.
 
 use std::collections::BTreeMap;
 use std::os::fd::AsFd;
 use std::process;
 use std::sync::atomic::Ordering::SeqCst;
-use std::time::Duration;
 
 use larkfs_base::Instant;
 use larkfs_runtime::now;
@@ -27,8 +26,6 @@ use crate::wire::{Reply, Request};
 /// A user can have a write waiting for each of thousands of threads.
 const SPOOLED_BYTES_PER_USER_MAX: usize = 512 << 20;
 const REQUESTS_PER_ROUND_MAX: usize = 256;
-/// The kernel writes no page back while a truncation waits.
-const TRUNCATION_IN_THE_WAY_AFTER: Duration = Duration::from_millis(100);
 
 pub(super) struct StandIn<'a> {
     connection: &'a Connection,
@@ -51,7 +48,7 @@ impl StandIn<'_> {
     }
 
     /// Returns whether it could take further requests.
-    pub fn act(&mut self, sweep: &Sweep) -> bool {
+    pub fn act(&mut self, sweep: &mut Sweep) -> bool {
         let (can_collect, shared, looks) = (self.collect(), self.connection.shared, now() >= self.next_look);
         if looks {
             self.next_look = now() + LOOK_INTERVAL;
@@ -69,7 +66,7 @@ impl StandIn<'_> {
         for slot in shared.slots.in_use().filter(|slot| !slot.is_answered()) {
             let Some(request) = slot.request() else { continue };
             if request.is_write_back() {
-                self.answer_write_back(slot, &request);
+                self.answer_write_back(slot, &request, sweep);
                 if std::mem::replace(&mut self.dirty_lapse, shared.lapses.load(SeqCst)) != self.dirty_lapse {
                     write_pages(shared);
                 }
@@ -109,9 +106,13 @@ impl StandIn<'_> {
     }
 
     /// The node will get it before anything that this answer leads to.
-    fn answer_write_back(&self, slot: &Slot, request: &Request) {
+    fn answer_write_back(&self, slot: &Slot, request: &Request, sweep: &mut Sweep) {
         let (Connection { device, shared, .. }, unique) = (self.connection, request.header.unique);
-        if device.is_pending(unique) {
+        // Only once it is pending has the kernel copied all of it.
+        if device.is_pending(unique)
+            && let Some(request) = slot.request().filter(|it| it.header.unique == unique)
+            && (now() >= shared.refusing_from.get() || !sweep.keeps(&request))
+        {
             shared.slots.put_in_order(slot);
             device.reply(unique, Ok(request.all_written()));
             slot.set_answered(unique);
@@ -183,5 +184,5 @@ fn closes_own_file(request: &Request) -> bool {
 fn is_in_the_way(request: &Request, sweep: &Sweep) -> bool {
     request.header.opcode == op::SETATTR
         && request.peek().is_some_and(|SetattrIn { valid, .. }| valid & set::SIZE != 0)
-        && sweep.is_stuck_in(request.vnode(), TRUNCATION_IN_THE_WAY_AFTER)
+        && sweep.may_await_truncation(request.vnode())
 }

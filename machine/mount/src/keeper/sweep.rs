@@ -5,6 +5,10 @@
 //! because its reader lacks a core. Nothing says which page that is, so the range of a drop that takes long is halved.
 //!
 //! Files of one rank take turns, a step at a time, so that large ones do not delay the rest.
+//!
+//! An exit waits for nothing but write-backs. So if a file may have a mapping with no descriptor, one of those, its **anchor**,
+//! is left to the node. Its pages cannot be dropped, and are hidden instead. A drop locks such a page and waits. A second one
+//! unmaps it, and nobody can map it again.
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::ops::Range;
@@ -28,7 +32,10 @@ const STEP_BYTES: u64 = 4 << 20;
 const QUICK: Duration = Duration::from_micros(100);
 const STUCK_AFTER: Duration = Duration::from_millis(20);
 const HALVING_INTERVAL: Duration = Duration::from_millis(2);
+const TRUNCATION_IN_THE_WAY_AFTER: Duration = Duration::from_millis(100);
 const STUCK_THREADS_MAX: usize = 256;
+/// An anchor needs two for each of its pages. One that would need more is answered like any other write-back.
+const THREADS_MAX: usize = 2560;
 
 #[derive(Clone)]
 struct Piece {
@@ -59,27 +66,64 @@ pub(super) struct Sweep {
     work: Arc<Mutex<Work>>,
     /// The requests that it has gone round.
     avoided: BTreeSet<u64>,
+    lingering: BTreeSet<Vnode>,
+    anchors: BTreeMap<Vnode, u64>,
+    hidden_at: Instant,
 }
 
 impl Sweep {
     pub fn new(device: Device) -> Sweep {
-        Sweep { device, work: Arc::default(), avoided: BTreeSet::new() }
+        let (work, avoided, lingering, anchors) = Default::default();
+        Sweep { device, work, avoided, lingering, anchors, hidden_at: Instant::now() }
     }
 
     /// Takes the place of any earlier one.
-    pub fn begin(&mut self, ranks: BTreeMap<Vnode, u8>) {
+    pub fn begin(&mut self, ranks: BTreeMap<Vnode, u8>, lingering: BTreeSet<Vnode>) {
         let whole = |(vnode, rank)| Piece { rank, vnode, bytes: 0..u64::MAX, step_bytes: STEP_BYTES };
         let mut work = lock(&self.work);
         work.queued.clear();
         work.queue(ranks.into_iter().map(whole));
         work.running.clear();
         self.avoided.clear();
+        self.anchors.retain(|_, &mut unique| self.device.is_pending(unique));
+        self.lingering = lingering;
+    }
+
+    /// Whether a pending write-back is its file's anchor. A truncation would wait for that, and hold back all the others.
+    pub fn keeps(&mut self, request: &Request) -> bool {
+        let (vnode, unique, page) = (request.vnode(), request.header.unique, page_bytes());
+        let Some(WriteIn { offset, size, .. }) = request.peek() else { return false };
+        let bytes = offset..(offset + u64::from(size)).next_multiple_of(page);
+        let pages = bytes.clone().step_by(page as usize).map(|start| start..start + page);
+        if self.lingering.contains(&vnode)
+            && !self.anchors.get(&vnode).is_some_and(|&it| self.device.is_pending(it))
+            && Arc::strong_count(&self.work) + 2 * pages.clone().count() <= THREADS_MAX
+            && pages.into_iter().all(|page| self.hide(vnode, page))
+        {
+            self.anchors.insert(vnode, unique);
+            self.hidden_at = Instant::now() + 2 * STUCK_AFTER;
+        }
+        let is_anchor = self.anchors.get(&vnode) == Some(&unique);
+        if is_anchor && self.avoided.insert(unique) {
+            lock(&self.work).leave_out(vnode, &bytes);
+        }
+        is_anchor && !self.may_await_truncation(vnode)
+    }
+
+    fn hide(&self, vnode: Vnode, page: Range<u64>) -> bool {
+        [Duration::ZERO, STUCK_AFTER].into_iter().all(|delay| {
+            let page = page.clone();
+            self.spawn(move |device, _| {
+                thread::sleep(delay);
+                drop_pages(device.0.as_fd(), vnode, page)
+            })
+        })
     }
 
     /// Returns whether it has ended.
     pub fn advance(&mut self, slots: &Slots) -> bool {
         if lock(&self.work).is_done() {
-            return true;
+            return Instant::now() >= self.hidden_at;
         }
         slots.in_use().filter(|slot| !slot.is_answered()).for_each(|slot| self.go_round(slot));
         let (mut work, now) = (lock(&self.work), Instant::now());
@@ -91,11 +135,14 @@ impl Sweep {
         for _ in 0..BUSY_THREADS_MAX.saturating_sub(busy).min(work.queued.len()) {
             work.threads_starting += usize::from(self.spawn(drop_pieces));
         }
-        work.is_done()
+        false
     }
 
-    pub fn is_stuck_in(&self, vnode: Vnode, time: Duration) -> bool {
-        lock(&self.work).running.values().any(|it| it.piece.vnode == vnode && it.began.elapsed() >= time)
+    /// The kernel writes no page back while a truncation waits.
+    pub fn may_await_truncation(&self, vnode: Vnode) -> bool {
+        let is_stuck =
+            |it: &Running| it.piece.vnode == vnode && it.began.elapsed() >= TRUNCATION_IN_THE_WAY_AFTER;
+        lock(&self.work).running.values().any(is_stuck)
     }
 
     pub fn has_threads(&self) -> bool {

@@ -36,6 +36,8 @@ pub(crate) struct Tenure {
     /// No earlier grant of the file's Write, Append or Map token counts.
     recalled_at: Cell<Serial>,
     has_missed_grant: Cell<bool>,
+    /// Other nodes may still have dirty pages from before a parting commit of this one's.
+    pub has_parted: Cell<bool>,
     /// The lease under which the mark was last set. It may have gone since, with an emptying.
     mark: Cell<Option<LeaseId>>,
     /// The mark is that of an earlier process of this node.
@@ -86,6 +88,7 @@ impl Tenure {
     pub fn note_grant(&self, mode: Option<WriteMode>, now: Instant) {
         self.token.update(|held| held.max(mode));
         self.granted_at.set(now);
+        self.has_parted.update(|has| has && mode != Some(WriteMode::Write));
     }
 
     pub fn granted_at(&self) -> Instant {

@@ -125,6 +125,7 @@ impl Writer {
             Ok(Done::Inode(attr)) => {
                 self.note_committed(file, attr);
                 tenure.note_committed(&attr);
+                tenure.has_parted.update(|has| has || is_parting && merged_at.is_some());
                 if is_last {
                     tenure.note_unmarked();
                 }

@@ -10,7 +10,7 @@ use futures::future::{join_all, try_join_all};
 use larkfs_base::{Bytes, Ino, KIB};
 use larkfs_cache::Location;
 use larkfs_host::{Lane, Work};
-use larkfs_meta::{FILE_BYTES_MAX, InodeView, Refusal, Revocation};
+use larkfs_meta::{FILE_BYTES_MAX, InodeView, Refusal, Revocation, WriteMode};
 
 use super::{EDIT_CHARGE_BYTES_MIN, STUCK_RETRY_PAUSE, Writer};
 use crate::files::buffer::Merged;
@@ -71,6 +71,18 @@ impl Writer {
             Ok(())
         };
         buffered.await.inspect_err(|&error| self.lose_stores(&file, error))
+    }
+
+    /// A parting commit does not wait for other nodes' dirty pages. A grant of the Write token does, so one must come before a
+    /// program is told that its stores are saved.
+    pub async fn await_others_pages(&self, ino: Ino) {
+        if let Some(file) =
+            self.files.file(ino).filter(|it| it.tenure.has_parted.get() && !self.is_stopping())
+        {
+            let _wanted = file.want(WriteMode::Write);
+            self.start_committer(&file);
+            file.changed.wait_until(|| !file.tenure.has_parted.get()).await;
+        }
     }
 
     pub fn lose_stores(&self, file: &File, error: Error) {

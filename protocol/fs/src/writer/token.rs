@@ -81,7 +81,10 @@ impl Writer {
                     .wait_until(|| !tenure.is_stranded() || file.buffer.borrow().has_accepted())
                     .await;
             }
-            Err(refusal) => self.session.fence(file, refusal.into()),
+            Err(refusal) => {
+                tenure.has_parted.set(false);
+                self.session.fence(file, refusal.into())
+            }
         }
     }
 
@@ -164,6 +167,7 @@ impl Writer {
         tenure.set_finished(true);
         file.changed.notify();
         let saved = self.commit_writes(file.ino).await;
+        self.await_others_pages(file.ino).await;
         // After the last handle has gone, the mark goes in the background, so that a `rename` does not wait for it.
         let is_to_be_cleared =
             || self.is_done_with(file) && (self.files.is_open_for_writing(file) || self.is_stopping());

@@ -31,6 +31,10 @@ impl Originals {
         }
     }
 
+    pub(super) fn are_pinned(&self) -> bool {
+        self.pinned.borrow().is_some()
+    }
+
     /// The kernel is getting a page under a token, so all older ones have gone.
     pub fn unpin(&self) {
         self.pinned.take();

@@ -13,7 +13,7 @@ use std::pin::pin;
 use std::rc::Rc;
 use std::time::Duration;
 
-use futures::future::{join_all, select};
+use futures::future::select;
 use larkfs_base::{Bytes, Ino};
 use larkfs_fs::{Attr, Handle, WriteMode};
 use larkfs_host::Signal;
@@ -22,15 +22,12 @@ use super::Turns;
 use crate::error::Result;
 use crate::ids::{Fh, Vnode};
 use crate::notes::{Note, Noted};
-use crate::pages::{FilePages, PAGE_BYTES, STUCK_AFTER, WHOLE_FILE};
-use crate::settling::PATIENCE;
+use crate::pages::{FilePages, PAGE_BYTES, WHOLE_FILE};
 use crate::vfs::Vfs;
 use crate::vnodes::Role;
 
 /// A page's write-back can wait in the kernel behind one earlier one. What comes later than that was stored later.
 const COLLECTING_ROUNDS_MAX: usize = 4;
-/// Each has a thread.
-const STUCK_DROPS_MAX: usize = 16;
 const TRUNCATION_TIME_MAX: Duration = Duration::from_secs(2);
 
 /// The state of a handle that can be mapped for writing.
@@ -52,8 +49,12 @@ pub(crate) struct Stores {
     ignored: RefCell<Vec<Range<u64>>>,
     /// The kernel holds write-backs back meanwhile.
     is_truncating: Cell<bool>,
-    /// Other machines' commits that wait for the pages to go. No write-back may wait for a commit meanwhile.
-    making_way: Cell<u64>,
+    /// While any of the mappers lingers.
+    lingering: RefCell<Option<Noted>>,
+    /// The count of lapses when the keeper was last known to have answered no write-back that is unsaved.
+    saved_at_lapse: Cell<Option<u64>>,
+    /// By their numbers.
+    unanswered: RefCell<BTreeMap<u64, Range<u64>>>,
     /// How many write-backs have come this far.
     arrived: Cell<u64>,
     taken: Cell<u64>,
@@ -65,12 +66,28 @@ pub(crate) struct Stores {
 }
 
 impl Stores {
-    pub fn add_mapper(&self, fh: Fh, may_be_closed: bool) {
-        self.mappers.borrow_mut().insert(fh, if may_be_closed { Mapper::Lingering } else { Mapper::Open });
+    pub fn add_mapper(&self, fh: Fh) {
+        self.mappers.borrow_mut().insert(fh, Mapper::Open);
     }
 
-    pub(super) fn note_close(&self, fh: Fh) {
-        self.mappers.borrow_mut().entry(fh).and_modify(|mapper| *mapper = Mapper::Lingering.max(*mapper));
+    fn linger(&self) -> bool {
+        self.mappers.borrow().values().any(|&mapper| mapper != Mapper::Open)
+    }
+
+    pub(super) fn answered(&self) -> u64 {
+        self.answered.get()
+    }
+
+    pub(super) fn unanswered(&self) -> Vec<Range<u64>> {
+        self.unanswered.borrow().values().cloned().collect()
+    }
+
+    pub(super) fn are_held_back(&self) -> bool {
+        self.is_truncating.get()
+    }
+
+    pub(super) async fn until_held_back(&self) {
+        self.changed.wait_until(|| self.are_held_back()).await
     }
 
     /// Whether a mapping is known to have been stored to.
@@ -98,6 +115,7 @@ impl Stores {
 
     pub(super) fn begin_truncation(pages: &FilePages) -> impl Drop {
         pages.writing.stores.is_truncating.set(true);
+        pages.writing.stores.changed.notify();
         scopeguard::guard(&pages.writing.stores, |stores| {
             stores.is_truncating.set(false);
             stores.changed.notify();
@@ -121,22 +139,26 @@ impl Vfs {
     /// A `WRITE` with `FUSE_WRITE_CACHE`. It must be first polled before any later request is.
     ///
     /// From Linux 6.16, `munmap` and `exit` wait for the answer. If the program may have no descriptor left whose `close`
-    /// would save the stores, they are saved first. But nothing is waited for in a lapse, since the pages must then go.
+    /// would save the stores, they are saved first. In a lapse the keeper answers all of them but one.
     pub async fn write_back(&self, vnode: Vnode, fh: Fh, offset: u64, data: Bytes) -> Result<()> {
         let Some(pages) = self.pages.of(vnode) else { return Ok(()) };
         let stores = &pages.writing.stores;
         let (number, ignored) = (stores.count(&stores.arrived), stores.ignored.borrow().clone());
-        scopeguard::defer!(_ = stores.count(&stores.answered));
+        stores.unanswered.borrow_mut().insert(number, offset..offset + data.len() as u64);
+        scopeguard::defer! {
+            stores.unanswered.borrow_mut().remove(&number);
+            stores.count(&stores.answered);
+        }
         if !stores.have_come() {
             self.note_stored_to(&pages, false);
         }
-        let must_save = stores.mappers.borrow().values().any(|&mapper| mapper != Mapper::Open);
+        let must_save = stores.linger();
         if must_save && pages.is_being_swept() && stores.answered.get() + 1 == number {
             // A program is making pages dirty again, and the sweep would wait for one commit each.
             drop(self.kernel.write_pages(vnode, false));
         }
         let (vfs, file) = (self.shared(), pages.clone());
-        let done = self.detach(async move {
+        self.detach(async move {
             let stores = &file.writing.stores;
             let turn = stores.taking.take().await;
             let is_retired = || vfs.vnodes.get(vnode, |known| known.role) == Some(Role::Retired);
@@ -149,18 +171,39 @@ impl Vfs {
             stores.count(&stores.taken);
             drop(turn);
             if must_save {
-                // One save serves all that have been taken during the one before.
-                let _turn = stores.saving.take().await;
-                if stores.saved.get() < number {
-                    stores.saved.set(stores.taken.get());
-                    let _its_handles_report_that = vfs.client.save(vnode.ino()).await;
-                }
+                vfs.save_stores(&file, number).await;
             }
-        });
-        let is_in_the_way =
-            stores.changed.wait_until(|| stores.making_way.get() > 0 && stores.taken.get() >= number);
-        select(pin!(done), select(pin!(is_in_the_way), pin!(self.until_lapse()))).await;
+        })
+        .await;
         Ok(())
+    }
+
+    /// One save serves all that have been taken during the one before. After a lapse this write-back may be all that an exit
+    /// still waits for, so the later ones are saved too.
+    async fn save_stores(&self, pages: &FilePages, number: u64) {
+        let stores = &pages.writing.stores;
+        let _turn = stores.saving.take().await;
+        let lapses = || self.lapses.deadline().map(|_| self.lapses.count());
+        let mut wanted = number;
+        while stores.saved.get() < wanted {
+            stores.taken().await;
+            stores.saved.set(stores.taken.get());
+            let _its_handles_report_that = self.client.save(pages.vnode().ino()).await;
+            if lapses().is_none() || lapses() != stores.saved_at_lapse.get() {
+                stores.saved_at_lapse.set(lapses());
+                self.kernel.catch_up().await;
+                wanted = stores.arrived.get();
+            }
+        }
+    }
+
+    /// One of the handle's descriptors may have been closed.
+    pub(crate) fn note_close(&self, pages: &FilePages, fh: Fh) {
+        let stores = &pages.writing.stores;
+        stores.mappers.borrow_mut().entry(fh).and_modify(|mapper| *mapper = Mapper::Lingering.max(*mapper));
+        if stores.linger() && stores.lingering.borrow().is_none() {
+            stores.lingering.replace(self.lapses.notes.write(&Note::Lingering(pages.vnode())));
+        }
     }
 
     async fn take_stores(
@@ -192,43 +235,6 @@ impl Vfs {
         Ok(())
     }
 
-    /// See [`larkfs_fs::Kernel::make_way`]. The sweep sticks behind a truncation, and while stores wait for room.
-    pub(crate) async fn make_way(self: Rc<Self>, pages: Rc<FilePages>) {
-        let stores = &pages.writing.stores;
-        stores.count(&stores.making_way);
-        scopeguard::defer!(stores.making_way.update(|count| count - 1));
-        let mut swept = pin!(self.detach(self.sweep_with_stores(&pages, WHOLE_FILE)));
-        loop {
-            let taken = stores.taken.get();
-            if self.host.timeout(PATIENCE, &mut swept).await.is_ok() {
-                return;
-            }
-            if stores.is_truncating.get() || stores.are_waiting() && stores.taken.get() == taken {
-                self.host.meters().add("mount_pages_pinned", 1);
-                self.drop_round_dirty_pages(pages.vnode()).await;
-                return pages.writing.originals.pin(&self.client, pages.vnode().ino()).await;
-            }
-        }
-    }
-
-    /// Nothing says at which pages a drop sticks, so its range is halved until only those are left.
-    async fn drop_round_dirty_pages(&self, vnode: Vnode) {
-        let mut stuck = Vec::from([0..self.kernel_sizes(vnode).end().div_ceil(PAGE_BYTES); 1]);
-        while (1..=STUCK_DROPS_MAX).contains(&stuck.len()) {
-            let halves = stuck
-                .iter()
-                .filter(|it| it.end - it.start > 1)
-                .flat_map(|it| [it.start..it.start.midpoint(it.end), it.start.midpoint(it.end)..it.end]);
-            let drops = halves.map(async |half| {
-                let dropped = self
-                    .kernel
-                    .drop_pages(vnode, half.start * PAGE_BYTES..half.end.saturating_mul(PAGE_BYTES));
-                self.host.timeout(STUCK_AFTER, dropped).await.err().map(|_| half)
-            });
-            stuck = join_all(drops).await.into_iter().flatten().collect();
-        }
-    }
-
     /// Before Linux 6.16 `munmap` and `exit` wait for nothing, so whoever opens the file elsewhere must wait instead.
     pub(crate) async fn announce_lingering(&self, pages: &FilePages) {
         let mappers = &pages.writing.stores.mappers;
@@ -245,6 +251,7 @@ impl Vfs {
             let (client, ino) = (self.client.clone(), pages.vnode().ino());
             self.host.spawn(async move { client.note_lingering(ino, fh.0, false).await });
         }
+        pages.writing.stores.lingering.borrow_mut().take_if(|_| !pages.writing.stores.linger());
     }
 
     /// A program must not take old bytes for its own writes, which have been lost. One that has lost a lock may still read.
