@@ -69,9 +69,9 @@ impl Cluster {
         if let Some(bytes) = options.volume_bytes {
             each(&nodes, |node| node.volume()?.create(bytes))?;
         }
-        nodes[0].spawn(&[])?;
+        nodes[0].spawn(&[], &[])?;
         nodes[0].wait_mounted()?;
-        each(&nodes[1..], |node| node.spawn(&nodes[..1]))?;
+        each(&nodes[1..], |node| node.spawn(&nodes[..1], &[]))?;
         cluster.wait_ready()?;
         Ok(cluster)
     }

@@ -174,11 +174,16 @@ impl Node<'_> {
 
     /// Like `restart`, but does not wait, for when the cluster has no quorum yet.
     pub fn start(&self) -> Result<()> {
+        self.start_with(&[])
+    }
+
+    /// Like `start`, with further options for this one run.
+    pub fn start_with(&self, options: &[&str]) -> Result<()> {
         self.clear()?;
         let others = || self.cluster.nodes().into_iter().filter(|node| node.index != self.index);
         let running = others().filter(|node| node.pid().is_some());
         let seeds = running.chain(others().filter(|node| node.pid().is_none()));
-        self.spawn(&seeds.take(MAX_SEEDS).collect::<Vec<_>>())
+        self.spawn(&seeds.take(MAX_SEEDS).collect::<Vec<_>>(), options)
     }
 
     /// The new mount stays, with its keeper, for the next node to take over.
@@ -191,7 +196,7 @@ impl Node<'_> {
     }
 
     /// With no seeds, founds the cluster.
-    pub(crate) fn spawn(&self, seeds: &[Node]) -> Result<()> {
+    pub(crate) fn spawn(&self, seeds: &[Node], options: &[&str]) -> Result<()> {
         // A mount whose node has crashed would keep even this call waiting.
         for dir in [self.data_dir()].into_iter().chain((!self.is_mounted()).then(|| self.mount())) {
             fs::create_dir_all(&dir).at(&dir)?;
@@ -216,7 +221,7 @@ impl Node<'_> {
         }
         command.args(self.zone().map(|zone| format!("--zone=zone-{zone}")));
         command.env("LARKFS_NAME", format!("node-{}", self.index));
-        command.args(&self.cluster.plan.node_args).current_dir(self.dir()).process_group(0);
+        command.args(&self.cluster.plan.node_args).args(options).current_dir(self.dir()).process_group(0);
         command.stdin(Stdio::null()).stdout(log.try_clone().at(&self.dir())?).stderr(log);
         let mut child = command.spawn().at(self.cluster.binary())?;
         let node = Process::find(child.id());
@@ -319,6 +324,17 @@ impl Node<'_> {
     pub fn drain(&self) -> Result<()> {
         let (id, mut command) = (format!("n{}", self.status()?["node"]), self.command(self.cluster.binary()));
         run_with(command.args(["drain", &id]).arg(self.mount()), "", READY_LIMIT).map(drop)
+    }
+
+    /// Returns once the council lets all of `nodes` stop.
+    pub fn await_turns(&self, nodes: &[Node]) -> Result<()> {
+        let ids = nodes
+            .iter()
+            .map(|node| Ok(format!("n{}", node.status()?["node"])))
+            .collect::<Result<Vec<_>>>()?;
+        let (limit, mut command) = (READY_LIMIT.as_secs().to_string(), self.command(self.cluster.binary()));
+        command.args(["may-stop", &ids.join(","), "--wait", &limit]).arg(self.mount());
+        run_with(&mut command, "", 2 * READY_LIMIT).map(drop)
     }
 
     /// Has it read the key file again.

@@ -6,7 +6,7 @@ use std::thread;
 use std::time::Duration;
 
 use anyhow::{Result, ensure};
-use larkfs_sim::{Harm, Scenario, Tally, Verdict, run_seeds};
+use larkfs_sim::{Harm, Routine, Scenario, Tally, Verdict, run_seeds};
 
 const VIOLATIONS_SHOWN: usize = 3;
 
@@ -64,6 +64,10 @@ pub struct Sim {
     /// Back the machines up in turn amid the faults. Then restore several at once, or lose the council, and run accept-loss
     #[arg(long, conflicts_with_all = ["fuzz", "lone_fault", "cramped", "heavy"])]
     disaster: bool,
+    // It is off because it takes the place of the faults. Turn it on after changing the council (journal/turns.md).
+    /// Switch machines off on purpose: night (with twice as many caches as --nodes), waves or stampede
+    #[arg(long, value_parser = parse_routine, conflicts_with_all = ["faults", "lone_fault", "sick", "stragglers", "retire", "disaster", "fuzz", "heavy", "snapshots"])]
+    routine: Option<Routine>,
     // It is off because reading whole snapshots makes a seed slower (journal/snapshots.md). Turn it on after
     // changing a shard or a manager.
     /// Take, read and drop snapshots amid the faults, and check them
@@ -92,6 +96,11 @@ fn parse_harm(name: &str) -> Result<Harm, String> {
     found.ok_or_else(|| format!("the faults are {all:?}"))
 }
 
+fn parse_routine(name: &str) -> Result<Routine, String> {
+    let found = Routine::ALL.into_iter().find(|routine| format!("{routine:?}").eq_ignore_ascii_case(name));
+    found.ok_or_else(|| format!("the routines are {:?}", Routine::ALL))
+}
+
 impl Sim {
     pub fn run(&self) -> Result<()> {
         let seeds = (self.seed..=u64::MAX).filter(|&seed| !self.cramped || Scenario::draw(seed).cramped);
@@ -111,7 +120,9 @@ impl Sim {
                 None if self.faults.is_empty() => drawn,
                 None => drawn.with_harms(&self.faults),
             };
-            self.nodes.into_iter().fold(struck, |scenario, nodes| scenario.with_nodes(nodes.into()))
+            let sized =
+                self.nodes.into_iter().fold(struck, |scenario, nodes| scenario.with_nodes(nodes.into()));
+            self.routine.into_iter().fold(sized, Scenario::with_routine)
         });
         let threads = self.threads.or(thread::available_parallelism().ok()).map_or(1, NonZero::get);
         let tally = run_seeds(scenarios, threads, |scenario, verdict, tally| {

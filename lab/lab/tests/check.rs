@@ -34,6 +34,11 @@ fn nodes_that_are_killed_stopped_or_paused_break_no_promise() {
 }
 
 #[test]
+fn nodes_that_are_rebooted_in_waves_break_no_promise() {
+    drill("reboot-wave,reboot-wave", &[]);
+}
+
+#[test]
 fn disks_that_are_damaged_old_empty_or_gone_break_no_promise() {
     drill("bit-flips,old-disk,gone-for-good,wipe", &[]);
 }

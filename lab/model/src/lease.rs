@@ -129,6 +129,7 @@ impl State {
             condition: Default::default(),
             is_forgotten: false,
             machine_tag: 0,
+            role: Default::default(),
             lease_state: match lease {
                 Phase::Live => LeaseState::Live,
                 Phase::Ending => LeaseState::Ending,

@@ -15,6 +15,7 @@ mod mount;
 mod nemesis;
 mod retirement;
 mod room;
+mod routine;
 mod run;
 mod scenario;
 mod sickness;
@@ -23,6 +24,7 @@ mod studio;
 
 pub use batch::{Tally, run_seeds};
 pub use disaster::Disaster;
+pub use routine::Routine;
 pub use run::{Verdict, run};
 pub use scenario::{Harm, Scenario};
 pub use studio::SIGNS_OF_FORGETTING;

@@ -21,7 +21,7 @@ use crate::studio::{SCRUB_PERIOD, State, Studio};
 /// In simulated time, for each stage that waits on the cluster.
 pub(crate) const STAGE_LIMIT: Duration = Duration::from_secs(120);
 /// What a lone fault may cost a call on another node.
-const STALL_MAX: Duration = Duration::from_secs(5);
+pub(crate) const STALL_MAX: Duration = Duration::from_secs(5);
 /// After a power cut, replicas wait this long for missing nodes before they go on without them.
 const MISSING_NODES_WAIT: Duration = Duration::from_secs(12);
 /// Deleted files keep their space this long for a node that is away, in case it has them open.
@@ -58,6 +58,7 @@ pub fn run(scenario: &Scenario) -> Verdict {
             studio.complaints.extend(archive.complaints.take());
             stuck
         }
+        None if let Some(routine) = scenario.routine => routine.stages(&mut studio).err(),
         None => stages(&mut studio).err(),
     };
     (0..studio.stations.len()).for_each(|index| studio.collect_meters(index));
@@ -89,6 +90,7 @@ pub fn run(scenario: &Scenario) -> Verdict {
     {
         report.fail(Promise::Progress, format!("a call hung until its node crashed\n    {call}"));
     }
+    scenario.routine.inspect(|routine| routine.check_waits(&history, &mut studio, &mut report));
     if scenario.lone_fault {
         let victim = history.outages.first().map(|outage| outage.node);
         let is_misjudged =

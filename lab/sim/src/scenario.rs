@@ -7,7 +7,7 @@ use larkfs_base::{KIB, MIB};
 use larkfs_check::Plan;
 use larkfs_world::Weather;
 
-use crate::Disaster;
+use crate::{Disaster, Routine};
 
 /// Of a plan's mix. The shares after these are drawn last, so that older seeds keep their other choices.
 const FIRST_SHARES: usize = 9;
@@ -133,6 +133,10 @@ pub struct Scenario {
     pub snapshots: bool,
     /// Set to follow the faults with more than the cluster can mend by itself.
     pub disaster: Option<Disaster>,
+    /// Set to switch machines off as a studio does, in place of the faults.
+    pub routine: Option<Routine>,
+    /// How many of the nodes, the last ones, are caches.
+    pub caches: usize,
 }
 
 pub(crate) fn one_of<T: Copy>(random: &mut fastrand::Rng, options: &[T]) -> T {
@@ -269,6 +273,8 @@ impl Scenario {
             kernel: false,
             snapshots: false,
             disaster: None,
+            routine: None,
+            caches: 0,
             lost_after: millis(one_of(random, &[3_000, 20_000])),
             latecomers: 0,
             drains: false,

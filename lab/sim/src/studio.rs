@@ -10,7 +10,7 @@ use larkfs_check::{Fills, Line, Mount, Nanos, Outage, OutageKind, Part, Worker, 
 use larkfs_host::{Host, Task};
 use larkfs_kernel::Linux;
 use larkfs_map::Petition;
-use larkfs_node::{Config, Entry, JoinError, Node, Settings, StartError, Status};
+use larkfs_node::{Config, Entry, JoinError, Node, Role, Settings, StartError, Status};
 use larkfs_world::{Computer, DiskImage, Outcome, World};
 
 use crate::Scenario;
@@ -161,6 +161,9 @@ impl Studio {
         (settings.data_fragments_max, settings.lost_after) =
             (scenario.data_fragments_max, scenario.lost_after);
         settings.zone = index.checked_rem(scenario.zones).map(|zone| format!("z{zone}"));
+        if index + scenario.caches >= scenario.plan.nodes {
+            settings.role = Role::Cache;
+        }
         Config { scrub_period: SCRUB_PERIOD, ..Config::new(settings, scenario.cache_bytes) }
     }
 

@@ -10,6 +10,7 @@ mod snapshots;
 mod status;
 mod stop;
 mod top;
+mod turns;
 mod usage;
 
 use std::io::{Write, stdout};
@@ -166,6 +167,27 @@ pub enum Command {
         #[command(flatten)]
         via: Via,
     },
+    /// Ask whether machines can stop now, and leave every file readable and writable.
+    ///
+    /// A yes is their turn: for five minutes, or until they are back, all other answers count them as gone.
+    /// Exits with 0 for yes, with 1 for no, saying what to wait for, and with 3 on an error.
+    MayStop {
+        /// Their names, ids or addresses.
+        #[arg(value_name = "NODE[,NODE...]")]
+        nodes: String,
+        /// Keep asking for this long.
+        #[arg(long, value_name = "SECONDS", value_parser = crate::units::parse_seconds)]
+        wait: Option<Duration>,
+        /// Give their turns up, because they will not stop after all.
+        #[arg(long, conflicts_with = "wait")]
+        cancel: bool,
+        #[command(flatten)]
+        via: Via,
+    },
+    /// Print the machines that are up in waves, one to a line, that can each be rebooted at once.
+    ///
+    /// Ask `larkfs may-stop` before each wave. The caches come last, and can go at any time.
+    Waves(Via),
     /// Stop every node of the cluster, as before an upgrade or a planned power cut.
     ///
     /// Each node unmounts and saves, and none leaves until all have. The stop goes on if this command is interrupted.
@@ -259,6 +281,11 @@ impl Command {
             Command::Changes { a, b, via } => block_on(snapshots::list_changes(&via, [&a, &b]))?,
             Command::Scratch { json, dir } => block_on(restore::mark_as_scratch(&dir, json))?,
             Command::Stop { via, .. } => return stop::run(&via),
+            Command::MayStop { nodes, cancel: true, via, .. } => turns::give_up(&via, &nodes)?,
+            Command::MayStop { nodes, wait, via, .. } => {
+                return turns::take(&via, &nodes, wait.unwrap_or_default());
+            }
+            Command::Waves(via) => turns::print_waves(&via)?,
             Command::Nodes(via) => members::list(&via)?,
             Command::Top { count, via } => top::run(&via, count)?,
             Command::Where { json, path } => files::locate(path, json)?,

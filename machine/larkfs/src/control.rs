@@ -11,7 +11,7 @@ use std::path::{Path, PathBuf};
 use std::time::Duration;
 
 use anyhow::{Result, anyhow, bail};
-use larkfs_base::Ino;
+use larkfs_base::{Ino, NodeId};
 use larkfs_map::Petition;
 use larkfs_mount::table::{self, Entry};
 use larkfs_operator::{Bookmarks, Place};
@@ -56,6 +56,8 @@ pub enum Request {
     /// After the answer, the connection is a [history channel](crate::history_channel).
     History,
     StopAll,
+    TakeTurns(Vec<NodeId>),
+    Waves,
 }
 
 pub struct Listener(UnixListener);

@@ -12,6 +12,7 @@ mod port;
 mod pulse;
 mod readiness;
 mod site;
+mod turn;
 
 use std::cell::OnceCell;
 use std::os::unix::process::CommandExt;
@@ -144,7 +145,10 @@ pub fn run(options: NodeOptions) -> Result<()> {
                 ));
             }
             News::DiskGone(error) => break Err(error),
-            News::Terminate | News::AllAreStopping | News::Stopped { .. } => break Ok(()),
+            News::Terminate if inbox.terminations() == 1 => {
+                turn::await_turn(&baton, options.stop_wait, post.clone())
+            }
+            News::Terminate | News::MayStop | News::AllAreStopping | News::Stopped { .. } => break Ok(()),
         }
     };
     mount.iter().for_each(Mount::unmount);

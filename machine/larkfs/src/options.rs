@@ -8,7 +8,7 @@ use std::time::Duration;
 use anyhow::{Context, Result};
 use clap::{ArgGroup, Args};
 use larkfs_host::disk::Disk;
-use larkfs_node::{Config, Entry, Settings};
+use larkfs_node::{Config, Entry, Role, Settings};
 use larkfs_runtime::DataDirectory;
 
 use crate::{address, units};
@@ -44,6 +44,10 @@ pub struct NodeOptions {
     #[arg(long, env = "LARKFS_JOIN", group = "entry", value_name = "HOST:PORT")]
     #[arg(value_delimiter = ',', value_parser = address::parse_seed)]
     pub join: Vec<String>,
+    /// A store keeps its share of the data, and should stay on. A cache only mounts and lends its memory, and may be
+    /// off at any time. Changing a role moves the node's data
+    #[arg(long, env = "LARKFS_ROLE", value_name = "store|cache", default_value = "store", value_parser = parse_role)]
+    pub role: Role,
     /// The most disk space to use for data, such as 2GiB [default: half of the disk]
     #[arg(long, env = "LARKFS_CAPACITY", value_name = "SIZE", value_parser = units::parse_size)]
     pub capacity: Option<u64>,
@@ -87,6 +91,12 @@ pub struct NodeOptions {
     #[arg(long, env = "LARKFS_BOOT_WAIT", value_name = "SECONDS", value_parser = units::parse_seconds)]
     #[arg(default_value = "30")]
     pub boot_wait: Duration,
+    // With it, stores that are all told to stop at once go in turn, and no call waits for them. It is off without systemd,
+    // because other supervisors kill a node whose stop takes long. Turn it on where yours allows. See journal/turns.md.
+    /// How long a store that is told to stop waits until the others can do without it, as by `larkfs may-stop`.
+    /// After that it stops anyway [default: 120 under systemd, and otherwise 0]
+    #[arg(long, env = "LARKFS_STOP_WAIT", value_name = "SECONDS", value_parser = units::parse_seconds_or_zero)]
+    pub stop_wait: Option<Duration>,
     // It lets a node mount where it would otherwise refuse to. No gain in speed was measured. It is off
     // because such a node gives wrong answers and can lose writes: before nodes refused, 63 of 300 raced
     // renames had two winners. Turn it on only for trials, and for tests without root. See
@@ -113,12 +123,20 @@ impl NodeOptions {
             }
         };
         let mut settings = Settings::new(entry, self.name.clone().unwrap_or_else(host_name), capacity_bytes);
-        settings.zone = self.zone.clone();
+        (settings.zone, settings.role) = (self.zone.clone(), self.role);
         settings.lost_after = self.lost_after.unwrap_or(settings.lost_after);
         let mut config = Config::new(settings, self.cache.unwrap_or_else(default_cache_bytes) as usize);
         config.scrub_period = self.scrub_period.unwrap_or(config.scrub_period);
         config.background_rate = self.background_rate.and_then(NonZeroU64::new);
         Ok(config)
+    }
+}
+
+fn parse_role(text: &str) -> Result<Role, &'static str> {
+    match &*text.to_lowercase() {
+        "store" => Ok(Role::Store),
+        "cache" => Ok(Role::Cache),
+        _ => Err("expected store or cache"),
     }
 }
 

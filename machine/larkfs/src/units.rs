@@ -30,6 +30,10 @@ pub fn parse_seconds(text: &str) -> Result<Duration, String> {
     }
 }
 
+pub fn parse_seconds_or_zero(text: &str) -> Result<Duration, String> {
+    if text == "0" { Ok(Duration::ZERO) } else { parse_seconds(text).map_err(|expected| expected + ", or 0") }
+}
+
 pub fn size(bytes: u64) -> String {
     match bytes.max(1).ilog(1024).min(5) {
         0 => format!("{bytes} B"),

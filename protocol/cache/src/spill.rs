@@ -133,7 +133,7 @@ impl Cache {
                 .members
                 .keys()
                 .copied()
-                .filter(|&node| node != view.me())
+                .filter(|&node| node != view.me() && map.is_up(node))
                 .choose_multiple(random, HOSTS_TRIED_MAX);
             rand::seq::SliceRandom::shuffle(&mut hosts[..], random);
             hosts

@@ -78,7 +78,7 @@ impl Quota {
     /// How many jobs the shard may have now. It has had `running` since it last asked.
     pub fn jobs(&mut self, pressure: Pressure, running: usize, is_contending: bool) -> usize {
         let (view, now) = (&self.view, self.view.host().now());
-        let in_all = pressure.jobs_per_node() * view.map().members.len() as f64;
+        let in_all = pressure.jobs_per_node() * view.map().stores().count() as f64;
         let due = (in_all / f64::from(view.cluster_garbage().contenders.max(1))).min(JOBS_MAX);
         let seconds = (now - std::mem::replace(&mut self.reckoned_at, now)).as_secs_f64();
         self.overdraft_job_seconds = (self.overdraft_job_seconds + (running as f64 - due) * seconds)

@@ -4,7 +4,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::net::SocketAddr;
 
 use larkfs_base::NodeId;
-use larkfs_map::{ClusterMap, Member, Readability, Space, Standing, Verification};
+use larkfs_map::{ClusterMap, Readability, Space, Standing, Verification};
 use serde::{Deserialize, Serialize};
 
 use crate::calls::Filed;
@@ -111,7 +111,7 @@ impl Progress {
         };
         let (mut managed, mut settled, mut garbage_bytes) = (0, 0, 0u64);
         // A node that has not yet seen a lease end or begin may have fragments to check on.
-        let newest_return = map.members.values().map(Member::returned_at).max().unwrap_or(0);
+        let newest_return = map.stores().map(|(_, member)| member.returned_at()).max().unwrap_or(0);
         for node in map.members.keys().filter(|&&node| map.is_up(node)) {
             let Filed { report, map_version } = reports.get(node).copied().unwrap_or_default();
             progress.fragments_missing = progress.fragments_missing.saturating_add(report.fragments_missing);
@@ -135,8 +135,8 @@ impl Progress {
                 progress.nodes_squeezed.push(*node);
             }
             let accounted_for = report.shards_managed.saturating_add(report.shards_declined);
-            progress.are_managers_in_place &=
-                map_version >= newest_return && accounted_for >= due.get(node).copied().unwrap_or(0);
+            progress.are_managers_in_place &= (map_version >= newest_return || map.members[node].is_cache())
+                && accounted_for >= due.get(node).copied().unwrap_or(0);
             if map_version >= shards_edited {
                 managed += report.shards_managed as usize;
                 settled += report.shards_managed.saturating_sub(report.shards_moving) as usize;
@@ -151,6 +151,23 @@ impl Progress {
         progress.are_shards_managed = managed >= map.shards.len();
         progress.are_shards_settled = settled >= map.shards.len();
         progress
+    }
+
+    /// What keeps the disks from being as the map shows them, in words that follow "wait for".
+    pub fn unfinished_work(&self, map: &ClusterMap) -> Option<String> {
+        let behind = Vec::from_iter(self.nodes_opening.iter().chain(&self.nodes_lagging).copied());
+        if !behind.is_empty() {
+            Some(format!("these to catch up: {}", names(map, &behind)))
+        } else if self.fragments_missing > 0 {
+            Some(format!("{} fragments to be rebuilt", self.fragments_missing))
+        } else if !self.are_shards_settled || !self.are_managers_in_place {
+            Some("manager duties to finish moving".into())
+        } else if map.readability == Readability::Unverified {
+            Some("the check of whether any data was lost".into())
+        } else {
+            let &(one, other) = self.bad_paths.first()?;
+            Some(format!("the path between these to be mended: {}", names(map, &[one, other])))
+        }
     }
 }
 
@@ -237,7 +254,7 @@ impl Health {
         // A cluster is as large as its serving machines, and those that are only held back. One that an operator has made
         // small by draining is healthy, like any small one, but may be taken for larger.
         let is_drained = |node: &NodeId| map.members[node].standing == Standing::Draining && map.is_up(*node);
-        let drained: Vec<NodeId> = map.members.keys().copied().filter(is_drained).collect();
+        let drained: Vec<NodeId> = map.stores().map(|(node, _)| node).filter(is_drained).collect();
         let working = working_count(map);
         let lacks_voters = voter_count(working) < voter_count(working + progress.held_back.len());
         if voter_count(working) < voter_count(working + drained.len()) {
@@ -279,7 +296,10 @@ impl Health {
     pub(crate) fn note_readability(&mut self, map: &ClusterMap, readability: Readability) {
         let absent = |is_expected| {
             let nodes = map.members.keys().copied();
-            nodes.filter(|&node| !map.is_up(node) && map.is_expected(node) == is_expected).collect::<Vec<_>>()
+            let mut nodes =
+                Vec::from_iter(nodes.filter(|&it| !map.is_up(it) && map.is_expected(it) == is_expected));
+            nodes.sort_by_key(|node| map.members[node].is_cache());
+            nodes
         };
         let (verdict, concern, hopes) = match readability {
             Readability::Readable => return,
@@ -303,9 +323,12 @@ impl Health {
         let mut health =
             Health { verdict: Verdict::Ok, concerns: Vec::new(), is_redundant: true, is_verified: true };
         if map.shards.is_empty() || map.groups.is_empty() {
-            let joined = map.members.len();
-            health
-                .raise(Verdict::Forming, format!("writes need {NODES_MIN} nodes, and {joined} have joined"));
+            let joined = map.stores().count();
+            let but_caches = if joined < map.members.len() { " that are not caches" } else { "" };
+            health.raise(
+                Verdict::Forming,
+                format!("writes need {NODES_MIN} nodes{but_caches}, and {joined} have joined"),
+            );
         }
         if map.names_doubted_at.is_some() {
             let concern =

@@ -4,6 +4,7 @@ use std::net::SocketAddr;
 use std::time::Duration;
 
 use larkfs_base::DiskFormat;
+use larkfs_map::Role;
 
 use crate::Lodging;
 
@@ -25,6 +26,7 @@ pub struct Settings {
     // was measured. See journal/placement.md.
     /// Nodes of one zone may fail together.
     pub zone: Option<String>,
+    pub role: Role,
     pub lodging: Lodging,
     pub capacity_bytes: u64,
     /// Data fragments in a full stripe. Only the founder's counts.
@@ -40,6 +42,7 @@ impl Settings {
             entry,
             name: name.into(),
             zone: None,
+            role: Role::Store,
             lodging: Lodging::default(),
             capacity_bytes,
             data_fragments_max: 8,

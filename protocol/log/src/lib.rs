@@ -170,7 +170,7 @@ impl Log {
                     refusers.extend(refuser.filter(|_| rewrite.is_some()));
                     host.meters().add("log_abandoned_stripes", 1);
                 }
-                Err(Unplaced::NoGroups) if view.map().members.len() < 3 => {
+                Err(Unplaced::NoGroups) if view.map().stores().count() < 3 => {
                     return Err(SaveError::TooFewNodes);
                 }
                 Err(Unplaced::NoGroups | Unplaced::TooManyDown) => {

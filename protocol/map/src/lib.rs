@@ -18,7 +18,7 @@ pub use catalog::{
     time_as_text,
 };
 pub use cluster::{
-    ClusterMap, Council, Edit, Group, LeaseState, Member, Quota, Readability, Shard, Slot, Standing,
+    ClusterMap, Council, Edit, Group, LeaseState, Member, Quota, Readability, Role, Shard, Slot, Standing,
 };
 pub use condition::{Ailment, Condition};
 pub use lineage::{Kinship, Lineage, Mark, Parting, Reign};

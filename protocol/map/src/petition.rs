@@ -35,6 +35,10 @@ pub enum Petition {
     ConfirmShards { count: usize },
     /// All names and inodes have been found to agree, in a comparison that began after this version of the map.
     NamesAgree { doubted_at: u64 },
+    /// Granted if these nodes can stop now, beside all that are down or have their turns. They then have theirs.
+    TakeTurns(Vec<NodeId>),
+    /// These nodes will not stop after all.
+    GiveUpTurns(Vec<NodeId>),
 }
 
 #[derive(Debug, Clone, PartialEq, Serialize, Deserialize)]

@@ -19,6 +19,7 @@ use larkfs_history::History;
 use larkfs_host::rpc::Rpc;
 use larkfs_log::Log;
 use larkfs_manager::Managers;
+pub use larkfs_map::Role;
 use larkfs_map::View;
 use larkfs_operator::{AnyClient, Operator};
 use larkfs_repair::Repair;

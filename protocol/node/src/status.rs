@@ -14,8 +14,11 @@ pub struct Status {
     pub concerns: Vec<String>,
     pub data: DataState,
     pub nodes_up: usize,
-    /// Without those that have been replaced.
+    /// Without those that have been replaced, and the caches that are off.
     pub nodes: usize,
+    pub caches_up: usize,
+    /// Caches that are down, and that nothing depends on.
+    pub caches_off: usize,
     /// Nodes that are down, and that nothing depends on because all that they held has been rebuilt elsewhere.
     pub nodes_replaced: usize,
     /// How many nodes may fail at once with every file still usable. Only a cluster that is `ok` knows.
@@ -94,12 +97,16 @@ impl Status {
             member.standing == Standing::Lost && is_all_readable && !missed.contains(node)
         };
         let nodes_replaced = map.members.iter().filter(is_replaced).count();
+        let caches = || map.members.iter().filter(|(_, member)| member.is_cache());
+        let caches_off = caches().filter(|(node, member)| !member.is_up() && !missed.contains(node)).count();
         Status {
             health: health.verdict,
             data,
             concerns: health.concerns,
             nodes_up: map.members.keys().filter(|&&node| map.is_up(node)).count(),
-            nodes: map.members.len() - nodes_replaced,
+            nodes: map.members.len() - nodes_replaced - caches_off,
+            caches_up: caches().filter(|(_, member)| member.is_up()).count(),
+            caches_off,
             nodes_replaced,
             failures_tolerated: (health.verdict == Verdict::Ok).then(|| map.failures_tolerated()),
             cluster: map.cluster.to_string(),

@@ -13,6 +13,7 @@
 //! | `names` | making names and inodes agree after a restore |
 //! | `locate`, `warm` | `where` and `warm` |
 //! | `stop` | `stop --all` |
+//! | `turns` | `may-stop`, `waves`, and the wait before a stop |
 
 mod accept;
 mod activity;
@@ -24,6 +25,7 @@ mod locate;
 mod names;
 mod stop;
 mod survey;
+mod turns;
 mod warm;
 
 use std::cell::RefCell;
@@ -49,6 +51,7 @@ pub use locate::{Cached, Location, Stripe};
 pub use names::{Mendings, Mismatch};
 pub use stop::Stopped;
 pub use survey::{BusyFile, NodeState, NodeSummary, Survey, Vitals};
+pub use turns::Waves;
 pub use warm::Warmed;
 
 const CALLS_AT_ONCE_MAX: usize = 128;
@@ -60,6 +63,8 @@ pub enum OperatorError {
     NoManager,
     #[error("this node cannot reach the council, so what it knows may be out of date: see `larkfs status`")]
     Isolated,
+    #[error("{0} nodes cannot stop even one at a time, such as {1}: see `larkfs status`")]
+    Needed(usize, String),
     #[error(transparent)]
     Refused(#[from] Refusal),
     #[error(transparent)]

@@ -3,13 +3,14 @@
 //! Nothing is gathered until somebody looks. Counters only rise, so rates are for the reader to work
 //! out from two surveys.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::net::SocketAddr;
 use std::path::PathBuf;
 
 use larkfs_base::{Ino, NodeId};
+use larkfs_council::placement::without_duties;
 use larkfs_host::rpc::{Method, Request, Service};
-use larkfs_map::{LeaseState, Standing};
+use larkfs_map::{LeaseState, Role, Standing};
 use serde::{Deserialize, Serialize};
 
 use crate::{CALL_TIME_MAX, Operator};
@@ -31,6 +32,7 @@ pub struct NodeSummary {
     pub name: String,
     pub address: SocketAddr,
     pub zone: Option<String>,
+    pub role: Role,
     pub state: NodeState,
     /// Nobody waits for it: an operator has said so, or its machine is up with another disk.
     pub forgotten: bool,
@@ -55,8 +57,7 @@ impl NodeSummary {
     /// The map names an heir before that has anything. But a node lets go of a fragment only when the new owner has it,
     /// and of a replica only when its group has dismissed it. So it takes the node's own word that it has none.
     pub fn is_drained(&self) -> bool {
-        let is_empty = |vitals: &Vitals| vitals.fragments_held == 0 && vitals.replicas_held == 0;
-        self.draining && self.duties() == 0 && self.vitals.as_ref().is_some_and(is_empty)
+        self.draining && self.duties() == 0 && self.vitals.as_ref().is_some_and(Vitals::is_empty)
     }
 }
 
@@ -74,6 +75,8 @@ pub enum NodeState {
     Down,
     /// Given up on: its duties have been, or are being, rebuilt elsewhere.
     Lost,
+    /// A cache that is down, and is not missed.
+    Off,
 }
 
 /// Counters are since the node started.
@@ -107,6 +110,12 @@ pub struct Vitals {
     pub save_buckets: Vec<u64>,
     pub busy_files: Vec<BusyFile>,
     pub slow_peers: Vec<NodeId>,
+}
+
+impl Vitals {
+    fn is_empty(&self) -> bool {
+        self.fragments_held == 0 && self.replicas_held == 0
+    }
 }
 
 #[derive(Debug, Clone, Serialize, Deserialize)]
@@ -150,11 +159,12 @@ impl Operator {
                 _ if vitals.is_none() || complaints.get(&id) >= Some(&COMPLAINTS_FOR_SLOW) => NodeState::Slow,
                 _ => NodeState::Up,
             };
-            NodeSummary {
+            let mut summary = NodeSummary {
                 id,
                 name: member.name.clone(),
                 address: member.address,
                 zone: member.zone.clone(),
+                role: member.role,
                 state,
                 forgotten: member.is_forgotten,
                 draining: member.standing == Standing::Draining,
@@ -162,9 +172,30 @@ impl Operator {
                 shard_replicas: replicas.get(&id).copied().unwrap_or(0),
                 slots: slots.get(&id).copied().unwrap_or(0),
                 vitals,
+            };
+            match state {
+                NodeState::Draining if member.is_cache() && summary.is_drained() => {
+                    summary.state = NodeState::Up
+                }
+                NodeState::Down if member.is_cache() && summary.duties() == 0 => {
+                    summary.state = NodeState::Off
+                }
+                _ => {}
             }
+            summary
         });
         Survey { at_seconds: self.view.host().now().0 as f64 / 1e9, nodes: nodes.collect() }
+    }
+
+    /// Those of `nodes` that are [drained](NodeSummary::is_drained).
+    pub(crate) async fn drained_among(&self, nodes: &[NodeId]) -> BTreeSet<NodeId> {
+        let map = self.view.map();
+        let is_draining =
+            |node: &NodeId| map.members.get(node).is_some_and(|it| it.standing == Standing::Draining);
+        let idle = without_duties(&map, nodes.iter().copied().filter(is_draining).collect());
+        let questions = idle.into_iter().map(|node| (node, AskVitals { with_files: false })).collect();
+        let answers = self.ask_each(questions, CALL_TIME_MAX).await.into_iter();
+        answers.filter(|(_, vitals)| vitals.is_empty()).map(|(node, _)| node).collect()
     }
 
     pub(crate) fn serve_vitals(&self) {

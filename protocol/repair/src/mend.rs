@@ -91,7 +91,8 @@ impl Repair {
     async fn gather(&self, Want { need, fragment }: Want) -> Result<Blocks, FetchError> {
         let view = &self.0.view;
         let sources = if need == Need::Copy { 1 } else { fragment.segment.layout.data_fragments() };
-        let routine_share = (SHARE_PER_MEMBER * view.map().members.len() as f64).clamp(SHARE_MIN, SHARE_MAX);
+        let routine_share =
+            (SHARE_PER_MEMBER * view.map().stores().count() as f64).clamp(SHARE_MIN, SHARE_MAX);
         let (chore, class, share) = match need {
             Need::Pressing => (Chore::Rescue, Class::Read, PRESSING_SHARE),
             _ => (Chore::Repair, Class::Background, routine_share),

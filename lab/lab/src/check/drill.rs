@@ -30,6 +30,8 @@ pub enum Drill {
     /// Kills the council's leader, which is a writer, a manager and a store as well
     KillLeader,
     CleanStop,
+    /// Two nodes, or one among fewer than five, are stopped as soon as `larkfs may-stop` allows
+    RebootWave,
     Pause,
     /// Pauses the guard of the mount too, as when the whole machine is suspended
     Suspend,
@@ -119,6 +121,7 @@ impl Drill {
         let nodes = cluster.len();
         match self {
             Drill::ZoneLoss => cluster.iter().filter(|node| node.zone() == cluster[0].zone()).count(),
+            Drill::RebootWave if nodes >= 5 => 2,
             Drill::TwoDown | Drill::Partition => 2,
             Drill::ThreeDown | Drill::PartialCut => 3,
             Drill::KillAll | Drill::Blackout | Drill::Flicker => nodes,
@@ -140,7 +143,7 @@ impl Drill {
             Kill | KillLeader | CleanStop | DiskErrors | OldDisk | OldImage | Wipe | GoneForGood | Retire => {
                 &[Crash]
             }
-            Forget | KeyChange | CrashLoop | TruncatedDatabase => &[Crash],
+            RebootWave | Forget | KeyChange | CrashLoop | TruncatedDatabase => &[Crash],
             TwoDown | ThreeDown | KillAll | PowerLoss | Blackout | Flicker | ZoneLoss => {
                 &[Crash, GuardKilled]
             }
@@ -171,6 +174,9 @@ impl Drill {
             nodes.sort_by_key(|node| node.zone() != Some(zone));
         }
         let (victims, others) = nodes.split_at(self.victims(&nodes));
+        if self == Drill::RebootWave {
+            others[0].await_turns(victims)?;
+        }
         // A start is promised with two nodes missing, and a disk that has not been made good yet is one.
         let is_one_missing = self == Drill::Blackout
             && earlier.iter().any(|run| run.drill.destroys())
@@ -238,6 +244,7 @@ impl Drill {
                 node.kill(Scope::NodeOnly).and_then(|()| others[0].forget(id))
             }
             Drill::CleanStop => node.stop(),
+            Drill::RebootWave => victims.iter().try_for_each(Node::stop),
             Drill::Pause => node.pause(Scope::NodeOnly),
             Drill::Suspend => node.pause(Scope::WithGuard),
             Drill::TwoDown

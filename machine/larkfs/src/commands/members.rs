@@ -29,10 +29,11 @@ pub fn list(via: &Via) -> Result<()> {
             vitals(|it| it.shards_managed.to_string()),
             node.slots.to_string(),
             vitals(|it| it.version.clone()),
+            word(node.role),
         ]
     };
     let header =
-        ["NODE", "NAME", "ADDRESS", "ZONE", "STATE", "DISK", "CACHE", "MANAGES", "GROUPS", "VERSION"];
+        ["NODE", "NAME", "ADDRESS", "ZONE", "STATE", "DISK", "CACHE", "MANAGES", "GROUPS", "VERSION", "ROLE"];
     via.print(&survey(via)?, |nodes| table(header, nodes.iter().map(row)))
 }
 
@@ -95,14 +96,18 @@ pub fn survey(via: &Via) -> Result<Vec<NodeSummary>> {
 }
 
 pub fn find(via: &Via, wanted: &str) -> Result<NodeSummary> {
-    let mut nodes = survey(via)?;
+    find_among(&survey(via)?, wanted).cloned()
+}
+
+pub fn find_among<'a>(nodes: &'a [NodeSummary], wanted: &str) -> Result<&'a NodeSummary> {
     let spellings = |node: &NodeSummary| {
         [node.id.to_string(), node.name.clone(), node.address.to_string(), node.address.ip().to_string()]
     };
-    nodes.retain(|node| spellings(node).iter().any(|spelling| spelling == wanted));
+    let nodes =
+        Vec::from_iter(nodes.iter().filter(|node| spellings(node).iter().any(|spelling| spelling == wanted)));
     match nodes.len() {
         0 => bail!("no node is called {wanted}: see `larkfs nodes`"),
-        1 => Ok(nodes.remove(0)),
+        1 => Ok(nodes[0]),
         several => bail!(
             "{several} nodes are called {wanted}: give an id from `larkfs nodes`, such as {}",
             nodes[0].id

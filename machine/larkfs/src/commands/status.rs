@@ -71,6 +71,12 @@ fn describe(Report { status, surveyed }: &Report) -> String {
     let staleness = if status.health == Verdict::Isolated { ", when last heard" } else { "" };
     let spare = status.failures_tolerated.map_or(String::new(), |it| format!(", and any {it} may fail"));
     lines.push(format!("nodes    {} of {} up{staleness}{spare}", status.nodes_up, status.nodes));
+    if status.caches_up + status.caches_off > 0 {
+        lines.push(format!(
+            "caches   {} of those up, and {} more off, which nothing waits for",
+            status.caches_up, status.caches_off
+        ));
+    }
     if status.nodes_replaced > 0 {
         lines.push(format!("         {} more down, and rebuilt elsewhere", status.nodes_replaced));
     }

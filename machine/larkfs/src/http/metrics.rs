@@ -13,6 +13,8 @@ pub fn render(readings: &Readings, status: Option<&Status>) -> String {
             ("cluster_nodes", status.nodes as u64),
             ("cluster_nodes_up", status.nodes_up as u64),
             ("cluster_nodes_replaced", status.nodes_replaced as u64),
+            ("cluster_caches_up", status.caches_up as u64),
+            ("cluster_caches_off", status.caches_off as u64),
             ("cluster_capacity_bytes", status.capacity_bytes),
             ("cluster_used_bytes", status.used_bytes),
             ("cluster_garbage_bytes", status.garbage_bytes),

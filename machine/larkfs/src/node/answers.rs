@@ -56,6 +56,10 @@ async fn carry_out(
         Request::RemoveDangling(place) => json!(operator()?.remove_dangling(place).await?),
         Request::Harmed(from) => json!(operator()?.harmed(from).await),
         Request::StopAll => json!(operator()?.stop_all().await),
+        Request::TakeTurns(nodes) => {
+            json!(operator()?.take_turns(nodes).await.err().map(|why| why.to_string()))
+        }
+        Request::Waves => json!(operator()?.waves()?),
         Request::AcceptLosses => json!(operator()?.accept_losses().await),
         Request::Mendings => json!(operator()?.mendings().await),
         Request::Refound { gone, is_confirmed } => json!(match node() {

@@ -18,6 +18,8 @@ pub enum News {
     Command(Request, Replier),
     Reload,
     Terminate,
+    /// The wait for a turn to stop is over.
+    MayStop,
     /// An operator is stopping all nodes.
     AllAreStopping,
     Started(anyhow::Result<()>),

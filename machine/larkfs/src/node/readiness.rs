@@ -21,7 +21,7 @@ impl Readiness {
     /// The limit is kept by a thread of its own, since the node's start may block on a name server or a disk.
     pub fn start(limit: Duration) -> io::Result<Readiness> {
         let (mounted, news) = mpsc::channel();
-        if env::var_os("NOTIFY_SOCKET").is_some() {
+        if is_under_systemd() {
             thread::Builder::new().name("readiness".into()).spawn(move || report(&news, limit))?;
         }
         Ok(Readiness { mounted })
@@ -30,6 +30,10 @@ impl Readiness {
     pub fn report_mounted(&self) {
         let _nobody_listens_without_systemd = self.mounted.send(());
     }
+}
+
+pub fn is_under_systemd() -> bool {
+    env::var_os("NOTIFY_SOCKET").is_some()
 }
 
 fn report(mounted: &mpsc::Receiver<()>, limit: Duration) {

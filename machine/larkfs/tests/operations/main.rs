@@ -7,6 +7,7 @@ mod commands;
 mod common;
 mod dashboard;
 mod disks;
+mod fleet;
 mod history;
 mod loss;
 mod mount_point;

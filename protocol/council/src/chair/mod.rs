@@ -7,13 +7,16 @@ mod admission;
 mod endings;
 mod forgetting;
 mod laggards;
+mod leavers;
 mod losses;
 mod petitions;
 mod planning;
 mod quarantine;
+mod roles;
 mod schedule;
 mod snapshots;
 mod stand_ins;
+mod turns;
 
 use std::cell::{Cell, RefCell};
 use std::collections::BTreeMap;
@@ -30,6 +33,8 @@ use self::forgetting::Inquiry;
 pub use self::losses::reported_verification;
 use self::planning::Plans;
 pub use self::quarantine::History;
+pub use self::roles::LongAbsences;
+use self::turns::Turns;
 use crate::Health;
 use crate::calls::{Admission, AreShardsSafe, AskHealth, Enrol, GiveBack};
 use crate::ledger::Draft;
@@ -51,6 +56,7 @@ pub struct Chair {
     /// When each node last asked for its lease to be confirmed. What was said against the node before then is void.
     confirmed_at: RefCell<BTreeMap<NodeId, Instant>>,
     plans: RefCell<Plans>,
+    turns: RefCell<Turns>,
     inquiry: RefCell<Inquiry>,
     health: RefCell<Option<(Instant, u64, Health)>>,
 }
@@ -118,6 +124,7 @@ impl Chair {
             news: Signal::default(),
             contested: RefCell::default(),
             confirmed_at: RefCell::default(),
+            turns: RefCell::default(),
             inquiry: RefCell::default(),
             health: RefCell::default(),
         });

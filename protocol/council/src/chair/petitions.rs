@@ -3,14 +3,14 @@
 use std::rc::Rc;
 
 use larkfs_base::{GroupId, NodeId};
-use larkfs_map::{Edit, LeaseState, Petition, Ruling, Standing};
+use larkfs_map::{Edit, LeaseState, Petition, Role, Ruling, Standing};
 
 use super::Chair;
-use super::forgetting::Inquiry;
 use super::losses::{may_have_lost_data, suspect_groups, write_off};
+use super::turns::end_turn_if_up;
 use crate::lease::TERM;
 use crate::ledger::Draft;
-use crate::placement::NODES_MIN;
+use crate::placement::stores_needed_beside;
 
 impl Chair {
     pub(super) async fn rule_on(self: Rc<Self>, petitioner: NodeId, petition: Petition) -> Option<Ruling> {
@@ -35,42 +35,48 @@ impl Chair {
             _ => {}
         }
         let edits_shards = matches!(petition, Petition::WriteOff(_));
-        let ruling = decide(&mut self.draft.borrow_mut(), &mut self.inquiry.borrow_mut(), petition);
+        let ruling = self.decide(petition);
         if edits_shards && ruling == Ruling::Granted {
             self.plans.borrow_mut().shards_edited = self.draft.borrow().next_version();
         }
         self.commit().await?;
         Some(ruling)
     }
-}
 
-fn decide(draft: &mut Draft, inquiry: &mut Inquiry, petition: Petition) -> Ruling {
-    let outcome = match petition {
-        Petition::EndLease(lease) | Petition::EndLeaseIfStillSick(lease) => {
-            if draft.map().is_live(lease) {
-                tracing::warn!(%lease, "ending the lease of a node that does not answer its managers");
-                draft.edit_member(lease.node, |member| member.lease_state = LeaseState::Ending);
+    fn decide(&self, petition: Petition) -> Ruling {
+        let draft = &mut *self.draft.borrow_mut();
+        let outcome = match petition {
+            Petition::EndLease(lease) | Petition::EndLeaseIfStillSick(lease) => {
+                if draft.map().is_live(lease) {
+                    tracing::warn!(%lease, "ending the lease of a node that does not answer its managers");
+                    draft.edit_member(lease.node, |member| member.lease_state = LeaseState::Ending);
+                }
+                Ok(())
             }
-            Ok(())
-        }
-        Petition::ConfirmLease(lease) => {
-            draft.map().is_live(lease).then_some(()).ok_or_else(|| format!("{lease} is being ended"))
-        }
-        Petition::SlotFilled { group, version, slot } => fill(draft, group, version, slot),
-        Petition::Drain { node, draining } => drain(draft, node, draining),
-        Petition::Forget(node) => return inquiry.forget(draft, node),
-        Petition::WriteOff(nodes) => write_off(draft, nodes),
-        Petition::ConfirmShards { count } => {
-            (draft.map().shards.len() == count).then_some(()).ok_or_else(|| "shards have been added".into())
-        }
-        Petition::NamesAgree { doubted_at } => {
-            if draft.map().names_doubted_at == Some(doubted_at) {
-                draft.edit(Edit::NamesDoubted(None));
+            Petition::ConfirmLease(lease) => {
+                draft.map().is_live(lease).then_some(()).ok_or_else(|| format!("{lease} is being ended"))
             }
-            Ok(())
-        }
-    };
-    outcome.map_or_else(Ruling::Denied, |()| Ruling::Granted)
+            Petition::SlotFilled { group, version, slot } => fill(draft, group, version, slot),
+            Petition::Drain { node, draining } => drain(draft, node, draining),
+            Petition::Forget(node) => return self.inquiry.borrow_mut().forget(draft, node),
+            Petition::WriteOff(nodes) => write_off(draft, nodes),
+            Petition::ConfirmShards { count } => (draft.map().shards.len() == count)
+                .then_some(())
+                .ok_or_else(|| "shards have been added".into()),
+            Petition::NamesAgree { doubted_at } => {
+                if draft.map().names_doubted_at == Some(doubted_at) {
+                    draft.edit(Edit::NamesDoubted(None));
+                }
+                Ok(())
+            }
+            Petition::TakeTurns(nodes) => self.grant_turns(draft, &nodes),
+            Petition::GiveUpTurns(nodes) => {
+                nodes.into_iter().for_each(|node| end_turn_if_up(draft, node));
+                Ok(())
+            }
+        };
+        outcome.map_or_else(Ruling::Denied, |()| Ruling::Granted)
+    }
 }
 
 fn fill(draft: &mut Draft, id: GroupId, version: u64, slot: usize) -> Result<(), String> {
@@ -94,16 +100,10 @@ fn drain(draft: &mut Draft, node: NodeId, draining: bool) -> Result<(), String> 
     if matches!(member.standing, Standing::Joining | Standing::Lost) {
         return Err(format!("{node} is not serving, and is given no duties anyway"));
     }
-    let others =
-        map.members.iter().filter(|&(&other, member)| other != node && member.standing == Standing::Serving);
-    let widest = map
-        .groups
-        .iter()
-        .filter(|group| group.slot_of(node).is_some())
-        .map(|group| group.nodes().count())
-        .max();
-    let needed = widest.unwrap_or(0).max(NODES_MIN);
-    if draining && others.count() < needed {
+    if !draining && member.role == Role::Cache {
+        return Err(format!("{node} has the role of a cache: restart it with `--role store`"));
+    }
+    if let Some(needed) = stores_needed_beside(map, node).filter(|_| draining && !member.is_cache()) {
         return Err(format!("stripe groups need {needed} serving nodes beside {node}: add one first"));
     }
     tracing::info!(%node, name = member.name, draining, "an operator has changed whether a node is drained");

@@ -12,13 +12,15 @@ use larkfs_map::{Ailment, ClusterMap, Council, Edit, LeaseState, Readability, Re
 
 use super::Chair;
 use super::laggards::Laggards;
+use super::leavers::irreplaceable;
 use super::losses::{ReadabilityWatch, reported_verification, stop_waiting_for, suspect_groups};
+use super::roles::{self, follow_roles, note_long_absences};
 use super::stand_ins::StandIns;
 use crate::calls::Filed;
 use crate::health::{Progress, names, shards_unmanaged};
 use crate::lease::TERM;
 use crate::ledger::{Draft, Succession};
-use crate::placement::{Absences, Scope, groups, missed, seats, shards, without_duties};
+use crate::placement::{Absences, Scope, groups, idle_caches, missed, seats, shards, without_duties};
 use crate::{Health, Verdict};
 
 const ROUND_PAUSE_MIN: Duration = Duration::from_millis(100);
@@ -42,6 +44,8 @@ const HEALTH_KEPT_TIME: Duration = Duration::from_millis(100);
 
 pub struct Plans {
     away_since: BTreeMap<NodeId, Instant>,
+    /// Those of them that are waited for however long it takes.
+    irreplaceable: BTreeSet<NodeId>,
     /// When the first and the last of the nodes that have not been placed yet joined.
     crowd: Option<(Instant, Instant)>,
     /// The members that were down in the last round.
@@ -73,6 +77,7 @@ impl Plans {
     pub fn new(map: &ClusterMap, now: Instant) -> Plans {
         Plans {
             away_since: BTreeMap::new(),
+            irreplaceable: BTreeSet::new(),
             crowd: Some((now, now)),
             down: BTreeSet::new(),
             unmanaged_since: None,
@@ -115,7 +120,7 @@ impl Plans {
     /// more than the map shows, and that time does not count against it.
     fn note_absences(&mut self, map: &ClusterMap, is_council_steady: bool, now: Instant) {
         let down: BTreeSet<NodeId> = map.members.keys().copied().filter(|&node| !map.is_up(node)).collect();
-        if !down.is_subset(&self.down) {
+        if !(&down - &self.down).is_subset(&idle_caches(map)) {
             self.shards_edited = self.shards_edited.max(map.version);
         }
         self.down = down;
@@ -142,6 +147,7 @@ impl Chair {
                 let plans = self.plans.borrow();
                 plans.finished_at == Some(self.local.atlas.version())
                     && plans.away_since.is_empty()
+                    && !self.turns.borrow().are_running()
                     && self.local.view.map().readability == Readability::Readable
             };
             while host
@@ -169,7 +175,7 @@ impl Chair {
     fn round(&self, now: Instant) {
         let is_council_steady = self.local.renewal.is_council_steady(now);
         self.plans.borrow_mut().note_absences(self.draft.borrow().map(), is_council_steady, now);
-        let progress = self.progress();
+        let progress = self.progress(&self.draft.borrow());
         let (draft, plans) = (&mut *self.draft.borrow_mut(), &mut *self.plans.borrow_mut());
         plans.unmanaged_since = (progress.shards_unmanaged > 0).then(|| plans.unmanaged_since.unwrap_or(now));
         let lost_after = self.local.settings.lost_after;
@@ -177,6 +183,8 @@ impl Chair {
         suspect_groups(draft, |_, _, group| behind.iter().any(|&node| groups::involves(group, node)));
         plans.readability.follow(draft, progress.verification, now);
         plans.stand_ins.review(draft);
+        self.turns.borrow_mut().review(draft, now);
+        follow_roles(draft);
         let is_anyone_joining = welcome(draft, &self.local.seat.reports(), &plans.stand_ins.held_back);
         if is_anyone_joining {
             plans.note_join(now);
@@ -193,15 +201,25 @@ impl Chair {
                 now,
             )
         };
+        plans.irreplaceable = irreplaceable(&self.local.view, draft, plans.away_since.keys().copied());
+        let overdue = plans.away_for(lost_after, now);
+        let missed_for = |span| {
+            let is_expected_soon = |node: &NodeId| {
+                draft.dossier(*node).has_turn && !draft.map().holds_lease(*node) && !overdue.contains(node)
+            };
+            plans.away_for(span, now).into_iter().filter(|node| !is_expected_soon(node)).collect()
+        };
         let absences = Absences {
             laggards,
             full,
             overfull,
-            noticed: if is_cold { BTreeSet::new() } else { plans.away_for(URGENT_AFTER, now) },
-            prolonged: plans.away_for(UNSEATED_AFTER, now),
+            noticed: if is_cold { BTreeSet::new() } else { missed_for(URGENT_AFTER) },
+            prolonged: missed_for(UNSEATED_AFTER),
+            irreplaceable: plans.irreplaceable.clone(),
             are_survived: progress.are_shards_managed,
         };
-        declare_lost(draft, plans.away_for(lost_after, now), &plans.stand_ins);
+        note_long_absences(draft, &overdue, self.local.host().wall_clock());
+        declare_lost(draft, &overdue - &plans.irreplaceable, &plans.stand_ins);
 
         let is_calm = !plans.is_crowd_arriving(draft.map(), now);
         let seats_may_change = *draft.succession() == Succession::Complete;
@@ -236,11 +254,22 @@ impl Chair {
         plans.finished_at = is_finished.then_some(draft.map().version);
     }
 
-    fn progress(&self) -> Progress {
+    pub(super) fn progress(&self, draft: &Draft) -> Progress {
         let (map, plans) = (self.local.view.map(), self.plans.borrow());
-        let is_planned = plans.finished_at == Some(map.version);
+        let is_planned = plans.finished_at >= Some(draft.placement_edited());
         let held_back = plans.stand_ins.held_back.iter().copied().collect();
-        Progress::of(&map, &self.local.seat.reports(), plans.shards_edited, is_planned, held_back)
+        let mut progress =
+            Progress::of(&map, &self.local.seat.reports(), plans.shards_edited, is_planned, held_back);
+        progress.nodes_lagging.extend(self.leader.laggards().into_iter().map(|seat| seat.node));
+        progress
+    }
+
+    /// The nodes that something depends on, and that look up only because their leases have yet to run out.
+    pub(super) fn silent_stores(&self, map: &ClusterMap, now: Instant) -> Vec<NodeId> {
+        let leases = map.members.keys().filter_map(|&node| map.lease_of(node)).filter(|&it| map.is_live(it));
+        let silent = leases.filter(|&it| self.local.seat.time_left(it, now) < TERM - SILENCE_REPORTED_AFTER);
+        let idle = idle_caches(map);
+        silent.map(|lease| lease.node).filter(|node| !idle.contains(node)).collect()
     }
 
     /// Whether every shard has a working majority of replicas that are current in version `since` of the map.
@@ -256,8 +285,8 @@ impl Chair {
         let mut kept = self.health.borrow_mut();
         kept.take_if(|(at, version, _)| now - *at >= HEALTH_KEPT_TIME || *version != map.version);
         let (_, version, health) = kept.get_or_insert_with(|| {
-            let mut progress = self.progress();
-            progress.nodes_lagging.extend(self.leader.laggards().into_iter().map(|seat| seat.node));
+            let draft = self.draft.borrow();
+            let progress = self.progress(&draft);
             let mut health = Health::of(&map, &progress);
             if health.is_verified && !self.local.seat.stores_behind.borrow().is_empty() {
                 health.note_readability(&map, Readability::Unverified);
@@ -271,16 +300,11 @@ impl Chair {
             if let rivals @ [_, ..] = &self.local.contacts.rivals()[..] {
                 health.note_rivals(rivals);
             }
-            let leases =
-                map.members.keys().filter_map(|&node| map.lease_of(node)).filter(|&lease| map.is_live(lease));
-            let silent =
-                leases.filter(|&lease| self.local.seat.time_left(lease, now) < TERM - SILENCE_REPORTED_AFTER);
-            let silent: Vec<NodeId> = silent.map(|lease| lease.node).collect();
+            let silent = self.silent_stores(&map, now);
             if !silent.is_empty() {
                 health
                     .raise(Verdict::Degraded, format!("not renewing their leases: {}", names(&map, &silent)));
             }
-            let draft = self.draft.borrow();
             let looping = draft.histories().filter(|(_, history)| history.is_looping);
             let looping = looping.map(|(node, _)| (node, Ailment::CrashLoop));
             for (node, ailment) in self.local.seat.symptoms(now).into_iter().chain(looping) {
@@ -290,6 +314,7 @@ impl Chair {
                 }
             }
             health.concerns.extend(self.outlook(&map, now));
+            health.concerns.extend(roles::advice(&draft, self.local.host().wall_clock()));
             (now, map.version, health)
         });
         (*version, health.clone())
@@ -297,10 +322,16 @@ impl Chair {
 
     /// What will become of the nodes that are being waited for.
     fn outlook(&self, map: &ClusterMap, now: Instant) -> Option<String> {
-        let since = *self.plans.borrow().away_since.values().min()?;
+        let plans = self.plans.borrow();
+        let since = *plans.away_since.values().min()?;
         let left = self.local.settings.lost_after.saturating_sub(now - since);
         Some(match is_outage(map) {
             true => "so many are down that none is given up on: start them again".into(),
+            false if !plans.irreplaceable.is_empty() => format!(
+                "these were shut down, and are not rebuilt elsewhere, because saves need the room: {}. Start them again, \
+                 or if one is gone for good, run `larkfs forget`",
+                names(map, &Vec::from_iter(plans.irreplaceable.iter().copied()))
+            ),
             false => format!("rebuilding elsewhere starts in {} s at the latest", left.as_secs() + 1),
         })
     }
@@ -320,7 +351,7 @@ fn awaited(map: &ClusterMap) -> BTreeSet<NodeId> {
 /// With a whole floor switched off for the night, the rest could not hold its data anyway.
 fn is_outage(map: &ClusterMap) -> bool {
     let down = missed(map).iter().filter(|node| map.members[node].standing != Standing::Lost).count();
-    let up = map.members.keys().filter(|&&node| map.is_up(node)).count();
+    let up = map.stores().filter(|(_, member)| member.is_up()).count();
     down > ((up + down) / 3).max(2)
 }
 

@@ -16,6 +16,7 @@ use larkfs_map::{ClusterMap, LeaseState, Member, Standing};
 
 use crate::Lodging;
 use crate::ledger::Draft;
+use crate::placement::idle_caches;
 
 /// Fewer machines keep their metadata three times, and so can do without only one.
 const MACHINES_TO_SPARE_TWO: usize = 5;
@@ -51,9 +52,13 @@ impl StandIns {
             };
             Some((old, *map.members.iter().find(is_later_disk)?.0))
         };
+        // Nothing is on the disk of a cache, so any number may get new images at once.
+        let caches = idle_caches(map);
         // A lease that is ending counts, or a stand-in that is quick to start could get duties first.
         let is_missing = |&(&node, member): &(&NodeId, &Member)| {
-            member.lease_state != LeaseState::Live && !draft.dossier(node).is_written_off
+            member.lease_state != LeaseState::Live
+                && !draft.dossier(node).is_written_off
+                && !caches.contains(&node)
         };
         let pairs: BTreeMap<NodeId, NodeId> =
             map.members.iter().filter(is_missing).filter_map(stand_in_for).collect();
@@ -97,7 +102,7 @@ impl StandIns {
 
 fn machines_to_spare(map: &ClusterMap) -> usize {
     let machines =
-        BTreeSet::from_iter(map.members.values().filter(|it| !it.is_forgotten).map(|it| it.machine_tag));
+        BTreeSet::from_iter(map.stores().filter(|(_, it)| !it.is_forgotten).map(|(_, it)| it.machine_tag));
     if machines.len() < MACHINES_TO_SPARE_TWO { 1 } else { PARITY_FRAGMENTS }
 }
 

@@ -90,8 +90,8 @@ fn mend(map: &ClusterMap, absences: &Absences, spread: &mut Spread, group: &mut 
         }
     }
     let is_being_rebuilt = group.slots.iter().any(|slot| slot.previous.is_some_and(|from| !map.is_up(from)));
-    let absent =
-        group.slots.iter().position(|slot| slot.previous.is_none() && absences.noticed.contains(&slot.node));
+    let is_replaceable = |node| absences.noticed.contains(&node) && !absences.irreplaceable.contains(&node);
+    let absent = group.slots.iter().position(|slot| slot.previous.is_none() && is_replaceable(slot.node));
     if let Some(place) = absent.filter(|_| missing == PARITY_FRAGMENTS && !is_being_rebuilt) {
         hand_on(map, absences, spread, group, place);
     }

@@ -4,6 +4,7 @@
 //! Duties stay where they are unless there is a reason to move them.
 
 pub mod groups;
+pub mod margins;
 pub mod seats;
 pub mod shards;
 mod spread;
@@ -14,7 +15,7 @@ mod zones;
 use std::collections::BTreeSet;
 
 use larkfs_base::{NodeId, PARITY_FRAGMENTS, ReplicaId, ShardId};
-use larkfs_map::{ClusterMap, Standing};
+use larkfs_map::{ClusterMap, Role, Standing};
 
 pub(crate) use self::zones::Zones;
 
@@ -28,6 +29,8 @@ pub struct Absences {
     pub noticed: BTreeSet<NodeId>,
     /// For long enough to lose a seat.
     pub prolonged: BTreeSet<NodeId>,
+    /// Those whose slots wait for them in any case, because there is no room to rebuild in.
+    pub irreplaceable: BTreeSet<NodeId>,
     /// Every shard has a manager all the same.
     pub are_survived: bool,
     /// Nodes that are up, but whose disks could not take another slot.
@@ -62,11 +65,25 @@ pub fn without_duties(map: &ClusterMap, mut nodes: BTreeSet<NodeId>) -> BTreeSet
     nodes
 }
 
-/// The nodes that are down and are missed. One that was drained or has been replaced may stay away.
+/// The nodes that are down and are missed. One that is a cache, was drained or has been replaced may stay away.
 pub fn missed(map: &ClusterMap) -> BTreeSet<NodeId> {
     let down: BTreeSet<NodeId> = map.members.keys().copied().filter(|&node| !map.is_up(node)).collect();
     let is_excused = |node: &NodeId| matches!(standing(map, *node), Standing::Draining | Standing::Lost);
     &down - &without_duties(map, down.iter().copied().filter(is_excused).collect())
+}
+
+/// How many serving nodes the groups of `node` need beside it, if there are fewer.
+pub fn stores_needed_beside(map: &ClusterMap, node: NodeId) -> Option<usize> {
+    let others = map.members.iter().filter(|&(&other, it)| other != node && it.standing == Standing::Serving);
+    let groups = map.groups.iter().filter(|group| group.slot_of(node).is_some());
+    let needed = groups.map(|group| group.nodes().count()).fold(NODES_MIN, usize::max);
+    (others.count() < needed).then_some(needed)
+}
+
+/// The caches that hold nothing, as far as the map shows.
+pub fn idle_caches(map: &ClusterMap) -> BTreeSet<NodeId> {
+    let caches = map.members.iter().filter(|(_, member)| member.role == Role::Cache);
+    without_duties(map, caches.map(|(&node, _)| node).collect())
 }
 
 fn standing(map: &ClusterMap, node: NodeId) -> Standing {

@@ -29,6 +29,7 @@ fn add(map: &mut ClusterMap, zone: Option<usize>, capacity_bytes: u64) {
         condition: Default::default(),
         is_forgotten: false,
         machine_tag: 0,
+        role: Default::default(),
     };
     map.members.insert(node, member);
 }
@@ -430,4 +431,28 @@ fn a_shard_goes_to_a_small_disk_for_the_sake_of_its_zones() {
     let map = settled(map);
     let zones: BTreeSet<_> = map.shards[0].replicas.iter().map(|it| &map.members[&it.node].zone).collect();
     assert_eq!(zones.len(), 3);
+}
+
+#[test]
+fn every_store_is_in_one_wave_and_the_cluster_can_do_without_each_wave() {
+    for (nodes, zones, waves_max) in [(3, 0, 3), (5, 0, 3), (96, 0, 16), (96, 6, 6), (1000, 0, 20)] {
+        let mut map = cluster_of(1);
+        map.members.get_mut(&NodeId(1)).unwrap().zone = (zones > 0).then(|| "zone 0".into());
+        (1..nodes).for_each(|index: usize| add(&mut map, index.checked_rem(zones), 100));
+        let map = settled(map);
+        let waves = margins::waves(&map).unwrap();
+        println!("{nodes} nodes, {zones} zones: {} waves", waves.len());
+        assert!(waves.len() <= waves_max, "{nodes} nodes have {} waves", waves.len());
+        let mut all = waves.concat();
+        all.sort();
+        assert!(all.iter().eq(map.members.keys()));
+        for wave in waves {
+            let mut map = map.clone();
+            wave.into_iter().for_each(|node| take_down(&mut map, node, Standing::Serving));
+            let seats_up = map.council.seats.iter().filter(|&&seat| map.is_replica_up(seat)).count();
+            assert!(2 * seats_up > map.council.seats.len());
+            assert!(map.groups.iter().all(|group| groups::is_readable(&map, group)));
+            assert!(map.shards.iter().all(|shard| map.has_quorum(shard)));
+        }
+    }
 }

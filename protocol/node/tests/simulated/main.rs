@@ -20,6 +20,7 @@ mod requests;
 mod restoring;
 mod retiring;
 mod rivals;
+mod roles;
 mod room;
 mod scale;
 #[path = "../../../fs/tests/fs/shorthand.rs"]
@@ -32,3 +33,4 @@ mod stopping;
 mod studio;
 mod times;
 mod torn_backups;
+mod turns;

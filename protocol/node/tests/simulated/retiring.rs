@@ -13,13 +13,13 @@ pub fn petition(studio: &Studio, asker: usize, petition: Petition) -> Result<(),
     studio.finish(studio.computers[asker].spawn(async move { view.petition(&petition).await }))
 }
 
-fn summary(studio: &Studio, asker: usize, node: NodeId) -> NodeSummary {
+pub fn summary(studio: &Studio, asker: usize, node: NodeId) -> NodeSummary {
     let operator = studio.node(asker).operator().clone();
     let survey = studio.finish(studio.computers[asker].spawn(async move { operator.survey(false).await }));
     survey.nodes.into_iter().find(|it| it.id == node).unwrap()
 }
 
-fn await_summary(studio: &Studio, asker: usize, node: NodeId, holds: impl Fn(&NodeSummary) -> bool) {
+pub fn await_summary(studio: &Studio, asker: usize, node: NodeId, holds: impl Fn(&NodeSummary) -> bool) {
     let took = studio.stopwatch();
     while !holds(&summary(studio, asker, node)) {
         assert!(took() < seconds(300.0), "{:#?}\n{:#?}", summary(studio, asker, node), studio.status(asker));
@@ -27,12 +27,12 @@ fn await_summary(studio: &Studio, asker: usize, node: NodeId, holds: impl Fn(&No
     }
 }
 
-fn save_files(studio: &Studio, writer: usize) {
+pub fn save_files(studio: &Studio, writer: usize) {
     (0..FILES).for_each(|number| studio.save(writer, &format!("scene {number}"), MIB + number * KIB));
     studio.run_for(seconds(3.0));
 }
 
-fn assert_files(studio: &Studio, reader: usize) {
+pub fn assert_files(studio: &Studio, reader: usize) {
     (0..FILES).for_each(|number| studio.assert_holds(reader, &format!("scene {number}"), MIB + number * KIB));
 }
 

@@ -1,0 +1,34 @@
+# Taking turns to stop
+
+## The problem
+Nothing refused a third stop. Four of 24 machines rebooted at once made calls wait for up to 11 s, and four of twelve stopped every read. The guide said to reboot one at a time,
+which at two minutes each takes 20 hours for 600 machines. [absent-machines.md](absent-machines.md) ends its part on seats with "only asking the council before a reboot could rule it out".
+
+## The design
+**A yes is a reservation, in the council's replicated state.** A plain question, as in Ceph's `ok-to-stop`, gives two askers the same yes. One that only the chair remembered would be forgotten
+when the chair itself reboots, which it does in every round. The turn is a flag in the node's dossier, which its next process clears. Its five minutes run on the chair's clock, and start again with each chair.
+
+**The map decides, once it is true.** Each stripe group, each shard and the council has a margin (`placement/margins.rs`). Nodes that are down, have turns or have missed their renewals use it up.
+The map does not show a store that is catching up, so no turn is given while any node reports missing fragments, shards are changing hands, or a store came back under five seconds ago.
+We first meant to count only the reporting node as absent. But writers and neighbours report for others, so the report does not say which disk lacks the fragment.
+The price is that a long rebuild gives no turns, and each shutdown then waits for its limit.
+
+**A turn may use both parities.** By arithmetic, two of 96 nodes share a group 86% of the time, so keeping one parity in hand would allow waves of only two or three. We did not build that.
+The stopped disks are whole, so a further failure costs a wait and no data.
+
+**Nothing moves for a node in its turn.** A group with two slots missing was rebuilt after 5 s, and a seat moved after 30 s. The first moves old data in every wave.
+The second makes the printed waves wrong, because a later wave may then hold three seats. Both now wait until `lost-after`.
+
+**Waves** are first fit, zone by zone. A zone that can stop whole always fits the wave of its own number, so there are never more waves than such zones.
+
+**The wait is in the node, before anything stops,** so the machine's mount and its store go on working. A script in `ExecStop` would have left out every other supervisor.
+It is off without systemd, because only systemd can be asked for more time, and a node that is killed in its stop is worse than one that stops out of turn.
+It ends at once when files already wait for other machines. Otherwise a script that stops 600 nodes one after another would wait two minutes for each.
+
+## Figures
+All are from the simulator, under the model of Linux, with the checker's load on every node. A reboot takes 2 to 40 s.
+
+| Run | Reboots | Longest call | Violations, and slots moved |
+|---|---|---|---|
+| `--routine waves --runs 8` | 50, in 28 waves | under 1 s | none |
+| `--routine stampede --runs 8` | 50 | under 1 s | none |
