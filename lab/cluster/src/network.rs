@@ -56,6 +56,7 @@ pub enum Packets {
     /// At random.
     Percent(u8),
     Tcp,
+    Udp,
 }
 
 impl Packets {
@@ -66,6 +67,7 @@ impl Packets {
             Packets::LongerThan(bytes) => format!("ip length > {bytes}"),
             Packets::Percent(percent) => format!("numgen random mod 100 < {percent}"),
             Packets::Tcp => "ip protocol tcp".into(),
+            Packets::Udp => "ip protocol udp".into(),
         }
     }
 }

@@ -56,7 +56,11 @@ pub fn keep_looking_up(
     looking.map(drop)
 }
 
-fn look_up(names: &[String], listen: SocketAddr, report: impl Fn(&str, io::Error)) -> Vec<SocketAddr> {
+pub fn look_up(
+    names: &[String],
+    listen: SocketAddr,
+    mut report: impl FnMut(&str, io::Error),
+) -> Vec<SocketAddr> {
     let mut seeds = Vec::new();
     for name in names {
         match name.to_socket_addrs().map(|found| found.min_by_key(SocketAddr::is_ipv6)) {
@@ -124,11 +128,7 @@ impl Watch {
 /// Fails if a seed refuses us and none accepts us. Silence is no refusal: after a power cut, the
 /// seeds may simply be slower to start.
 pub fn check_seeds(seeds: &[SocketAddr], keys: &Keys) -> Result<()> {
-    let answers: Vec<_> = thread::scope(|scope| {
-        let greet = |&seed| scope.spawn(move || (seed, larkfs_net::greet(seed, keys, GREETING_LIMIT)));
-        let greetings: Vec<_> = seeds.iter().take(SEEDS_GREETED_MAX).map(greet).collect();
-        greetings.into_iter().filter_map(|greeting| greeting.join().ok()).collect()
-    });
+    let answers = greet_all(&seeds[..seeds.len().min(SEEDS_GREETED_MAX)], keys, GREETING_LIMIT);
     if answers.iter().any(|(_, answer)| answer.is_ok()) {
         return Ok(());
     }
@@ -143,6 +143,19 @@ pub fn check_seeds(seeds: &[SocketAddr], keys: &Keys) -> Result<()> {
         }
     }
     Ok(())
+}
+
+/// All at once.
+pub fn greet_all(
+    peers: &[SocketAddr],
+    keys: &Keys,
+    limit: Duration,
+) -> Vec<(SocketAddr, Result<(), HandshakeError>)> {
+    thread::scope(|scope| {
+        let greet = |&peer| scope.spawn(move || (peer, larkfs_net::greet(peer, keys, limit)));
+        let greetings: Vec<_> = peers.iter().map(greet).collect();
+        greetings.into_iter().map(|greeting| greeting.join().expect("a greeting does not panic")).collect()
+    })
 }
 
 #[cfg(test)]

@@ -8,6 +8,8 @@ use anyhow::{Context, Result, bail, ensure};
 use clap::parser::ValueSource;
 use clap::{Arg, ArgMatches, Command};
 
+const PACKAGED_FILE: &str = "/etc/larkfs/larkfs.conf";
+
 /// The command line, with a flag added for each line of the file that nothing overrides.
 pub fn arguments(command: Command) -> Result<Vec<OsString>> {
     let mut arguments: Vec<OsString> = std::env::args_os().collect();
@@ -17,12 +19,18 @@ pub fn arguments(command: Command) -> Result<Vec<OsString>> {
         && let Some((name, given)) = given.subcommand()
         && let Some(invoked) = command.find_subcommand(name)
         && option(invoked, "config").is_some()
-        && let Some(path) = given.get_one::<PathBuf>("config")
+        && let Some(path) = given.get_one::<PathBuf>("config").cloned().or_else(|| default_file(name, given))
     {
-        let flags = flags(path, invoked, given);
+        arguments.extend((!given.contains_id("config")).then(|| format!("--config={PACKAGED_FILE}").into()));
+        let flags = flags(&path, invoked, given);
         arguments.extend(flags.with_context(|| format!("cannot use {}", path.display()))?);
     }
     Ok(arguments)
+}
+
+/// `larkfs doctor` by itself examines the node of the package.
+fn default_file(command: &str, given: &ArgMatches) -> Option<PathBuf> {
+    (command == "doctor" && !given.contains_id("data")).then(|| PACKAGED_FILE.into())
 }
 
 fn option<'a>(command: &'a Command, name: &str) -> Option<&'a Arg> {
@@ -53,7 +61,7 @@ fn flag(line: &str, invoked: &Command, given: &ArgMatches) -> Result<Option<Stri
     let Some(option) = option(invoked, &name) else {
         // Such a command is not stopped by a misspelt name, which the node will report.
         ensure!(
-            invoked.get_name() != "node",
+            !matches!(invoked.get_name(), "node" | "doctor"),
             "there is no option `{}`; see `larkfs node --help`",
             spelt.trim()
         );

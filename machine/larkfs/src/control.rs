@@ -5,6 +5,7 @@
 
 use std::fs::{self, File};
 use std::io::{self, BufRead, BufReader, Read, Write};
+use std::net::SocketAddr;
 use std::os::fd::{AsFd, AsRawFd, BorrowedFd};
 use std::os::unix::net::{UnixListener, UnixStream};
 use std::path::{Path, PathBuf};
@@ -58,6 +59,8 @@ pub enum Request {
     StopAll,
     TakeTurns(Vec<NodeId>),
     Waves,
+    /// The answer is the address that the node advertises, and a test for each of these.
+    TestPaths(Vec<SocketAddr>),
 }
 
 pub struct Listener(UnixListener);

@@ -5,10 +5,10 @@
 
 mod answers;
 mod disk_watch;
-mod fstab;
-mod home;
+pub mod fstab;
+pub mod home;
 mod inbox;
-mod port;
+pub mod port;
 mod pulse;
 mod readiness;
 mod site;

@@ -113,15 +113,15 @@ pub struct NodeOptions {
 }
 
 impl NodeOptions {
+    pub fn capacity_on(&self, disk_bytes: u64) -> u64 {
+        self.capacity.unwrap_or(disk_bytes / 2)
+    }
+
     pub fn config(&self, disk: &DataDirectory, seeds: Vec<SocketAddr>) -> Result<Config> {
         let entry = if self.new { Entry::New } else { Entry::Join(seeds) };
         let host_name = || rustix::system::uname().nodename().to_string_lossy().into_owned();
-        let capacity_bytes = match self.capacity {
-            Some(bytes) => bytes,
-            None => {
-                disk.space().context("cannot tell the size of the disk: give --capacity")?.total_bytes / 2
-            }
-        };
+        let capacity_bytes =
+            self.capacity_on(disk.space().context("cannot tell the size of the disk")?.total_bytes);
         let mut settings = Settings::new(entry, self.name.clone().unwrap_or_else(host_name), capacity_bytes);
         (settings.zone, settings.role) = (self.zone.clone(), self.role);
         settings.lost_after = self.lost_after.unwrap_or(settings.lost_after);

@@ -79,6 +79,12 @@ pub enum NodeState {
     Off,
 }
 
+impl NodeState {
+    pub fn is_down(self) -> bool {
+        matches!(self, NodeState::Down | NodeState::Lost | NodeState::Off)
+    }
+}
+
 /// Counters are since the node started.
 #[derive(Debug, Clone, Default, Serialize, Deserialize)]
 pub struct Vitals {

@@ -15,7 +15,7 @@ use serde_json::{Value, json};
 
 use super::Parts;
 use crate::control::{Replier, Request};
-use crate::http;
+use crate::{doctor, http};
 
 /// The mount appears before the node has joined, and a script that has seen it may ask at once.
 const JOINING_TIME: Duration = Duration::from_secs(2);
@@ -59,6 +59,7 @@ async fn carry_out(
         Request::TakeTurns(nodes) => {
             json!(operator()?.take_turns(nodes).await.err().map(|why| why.to_string()))
         }
+        Request::TestPaths(peers) => json!((rpc.address(), doctor::test_paths(rpc, &peers).await)),
         Request::Waves => json!(operator()?.waves()?),
         Request::AcceptLosses => json!(operator()?.accept_losses().await),
         Request::Mendings => json!(operator()?.mendings().await),

@@ -7,6 +7,7 @@ mod commands;
 mod common;
 mod dashboard;
 mod disks;
+mod doctor;
 mod fleet;
 mod history;
 mod loss;

@@ -6,7 +6,7 @@
 use std::net::SocketAddr;
 use std::time::Duration;
 
-use futures::future::join;
+use futures::future::{join, join_all, join3};
 use larkfs_base::{NodeId, codec};
 use serde::{Deserialize, Serialize};
 
@@ -46,7 +46,42 @@ impl Request for ConnectOnward {
     type Reply = bool;
 }
 
+/// What passes between this machine and a peer, for an operator to read.
+#[derive(Debug, Clone, Copy, PartialEq, Eq, Serialize, Deserialize)]
+pub struct PathTest {
+    /// Of [`PathTest::PINGS`], each of which takes a datagram each way.
+    pub pings_answered: u32,
+    /// The largest packets that a new connection carries to the peer, if any.
+    pub outward: Option<PacketSize>,
+    /// Likewise, from the peer to the address that this node advertises.
+    pub inward: Option<PacketSize>,
+}
+
+impl PathTest {
+    pub const PINGS: u32 = 40;
+}
+
 impl Rpc {
+    /// Takes a few seconds. Neither end need be a member.
+    pub async fn test_path(&self, peer: SocketAddr) -> PathTest {
+        // Some of the first datagrams to a stranger are dropped while the two agree on a ticket.
+        let _not_counted = self.ping_until_answered(peer).await;
+        let pings = (0..PathTest::PINGS).map(async |number| {
+            self.0.host.sleep(POLL_INTERVAL_MIN * number).await;
+            self.ping(Peer::Address(peer)).await
+        });
+        let outward = async |size| self.test_connection(peer, size).await;
+        // Either kind of message may be what is blocked.
+        let inward = async |size| {
+            let (to, request) = (Peer::Address(peer), ConnectBack(size));
+            let (hailed, called) =
+                join(self.hail(to, &request), self.call(to, &request, ANSWER_TIME_MAX)).await;
+            hailed == Some(true) || called == Ok(true)
+        };
+        let (pings, outward, inward) = join3(join_all(pings), largest(outward), largest(inward)).await;
+        PathTest { pings_answered: pings.into_iter().flatten().count() as u32, outward, inward }
+    }
+
     /// Sends one small datagram. The answer is how many datagrams the peer has dropped because it read them too slowly.
     pub async fn ping(&self, to: impl Into<Peer>) -> Option<u64> {
         self.ask_once(to.into(), &Ping).await
@@ -110,5 +145,12 @@ impl Rpc {
         self.send_datagram(address, head);
         let reply = self.0.host.timeout(ANSWER_TIME_MAX, reply).await.ok()?.ok()?.ok()?;
         codec::decode(&reply.head).ok()
+    }
+}
+
+async fn largest(passes: impl AsyncFn(PacketSize) -> bool) -> Option<PacketSize> {
+    match join(passes(PacketSize::Full), passes(PacketSize::Small)).await {
+        (true, _) => Some(PacketSize::Full),
+        (false, passes) => passes.then_some(PacketSize::Small),
     }
 }

@@ -133,7 +133,7 @@ impl Rpc {
         Some(Route::Blocked)
     }
 
-    async fn ping_until_answered(&self, peer: SocketAddr) -> Option<()> {
+    pub(super) async fn ping_until_answered(&self, peer: SocketAddr) -> Option<()> {
         let mut pings = FuturesUnordered::new();
         for tried in 1..=PINGS_UNANSWERED_MAX {
             pings.push(self.ping(Peer::Address(peer)));
