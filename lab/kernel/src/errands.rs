@@ -215,6 +215,10 @@ impl Kernel for Linux {
             .boxed_local()
     }
 
+    fn process_of(&self, thread: u32) -> Option<u32> {
+        Some(thread)
+    }
+
     fn protections(&self) -> Protections {
         Protections::default()
     }

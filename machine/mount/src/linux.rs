@@ -5,12 +5,15 @@ pub(crate) mod callers;
 mod errands;
 mod prober;
 
+use std::cell::Cell;
 use std::io;
 use std::ops::Range;
 use std::os::fd::{AsFd, OwnedFd};
 use std::sync::Arc;
 
 use futures::FutureExt;
+use futures::channel::oneshot;
+use futures::future::{Shared, select};
 use larkfs_host::Host;
 use larkfs_runtime::Baton;
 use larkfs_vfs::{
@@ -27,6 +30,8 @@ pub struct Linux {
     errands: Errands,
     abilities: Abilities,
     subordinate_uids: Vec<Range<u32>>,
+    emptied: Shared<oneshot::Receiver<()>>,
+    until_emptied: Cell<Option<oneshot::Sender<()>>>,
 }
 
 impl Linux {
@@ -46,7 +51,10 @@ impl Linux {
         // This setting came with the release that sent all such calls by way of asynchronous direct I/O.
         let advances_direct_files = !std::path::Path::new("/proc/sys/fs/fuse/max_pages_limit").exists();
         let abilities = Abilities { runs_errands, maps_direct_files, advances_direct_files };
+        let (until_emptied, emptied) = oneshot::channel();
         Ok(Linux {
+            emptied: emptied.shared(),
+            until_emptied: Some(until_emptied).into(),
             host: host.clone(),
             device,
             errands,
@@ -57,6 +65,12 @@ impl Linux {
 
     pub fn errands(&self) -> &Errands {
         &self.errands
+    }
+
+    /// The keeper has dropped every page, and none will be filled again. So no drop is waited for any more. It could be stuck
+    /// at the page of a write that this node leaves to the next, and knows nothing of.
+    pub fn note_emptied(&self) {
+        self.until_emptied.take();
     }
 
     /// Before Linux 5.16 a `close` waits for the inode's lock, so that is left to an errand of its own.
@@ -87,7 +101,9 @@ impl Kernel for Linux {
     }
 
     fn drop_pages(&self, vnode: Vnode, bytes: Range<u64>) -> Finished {
-        self.errands.run(ErrandId::OTHER, move |device| caches::drop_pages(device, vnode, bytes))
+        let dropped =
+            self.errands.run(ErrandId::OTHER, move |device| caches::drop_pages(device, vnode, bytes));
+        select(dropped, self.emptied.clone()).map(drop).boxed_local()
     }
 
     fn raise_size(&self, vnode: Vnode, size: u64) -> Finished {
@@ -159,6 +175,10 @@ impl Kernel for Linux {
 
     fn system_call(&self, origin: Origin) -> Finished<SystemCall> {
         callers::system_call(self.host.clone(), origin.thread).boxed_local()
+    }
+
+    fn process_of(&self, thread: u32) -> Option<u32> {
+        callers::process_of(thread)
     }
 
     fn protections(&self) -> Protections {

@@ -227,6 +227,9 @@ impl Logic {
             self.host.sleep(LOOK_INTERVAL).await;
         }
         self.suspend().await;
+        if shared.is_swept() {
+            self.linux.note_emptied();
+        }
         // The next process would take an unanswered one for lost.
         let is_anchor =
             |slot: &Slot| !slot.is_answered() && slot.request().is_some_and(|it| it.is_write_back());

@@ -26,7 +26,7 @@ impl Vfs {
         let handle = self.client.as_user(origin.uid).open(vnode.ino(), flags.access.into()).await?;
         let fh = scopeguard::guard(self.add_handle(origin, vnode, flags, handle), |fh| self.release(fh));
         let attr = self.client.peek(vnode.ino()).await?;
-        self.prepare_pages(vnode, handle, &attr, flags).await?;
+        self.prepare_pages(origin, vnode, handle, &attr, flags).await?;
         Ok(self.open_reply(vnode, ScopeGuard::into_inner(fh), handle, flags))
     }
 
@@ -65,7 +65,7 @@ impl Vfs {
     ) -> Result<(EntryReply, OpenReply)> {
         let fh =
             scopeguard::guard(self.add_handle(origin, entry.vnode, flags, handle), |fh| self.release(fh));
-        self.prepare_pages(entry.vnode, handle, &entry.attr.attr, flags).await?;
+        self.prepare_pages(origin, entry.vnode, handle, &entry.attr.attr, flags).await?;
         Ok((entry, self.open_reply(entry.vnode, ScopeGuard::into_inner(fh), handle, flags)))
     }
 
@@ -154,10 +154,20 @@ impl Vfs {
         fh
     }
 
-    async fn prepare_pages(&self, vnode: Vnode, handle: Handle, attr: &Attr, flags: OpenFlags) -> Result<()> {
+    async fn prepare_pages(
+        &self,
+        origin: Origin,
+        vnode: Vnode,
+        handle: Handle,
+        attr: &Attr,
+        flags: OpenFlags,
+    ) -> Result<()> {
         let pages = self.pages.of(vnode).expect("it has a handle");
         Use::of(flags).map_or(Ok(()), |wanted| self.executables.check(vnode, wanted))?;
         self.allow_for_sweep(vnode, 0).await?;
+        if flags.access != AccessMode::ReadOnly {
+            self.note_opener(origin, &pages, Fh(handle.0)).await;
+        }
         if flags.access == AccessMode::ReadWrite && pages.may_have(&WHOLE_FILE) {
             Box::pin(self.client.note_pages(handle)).await?;
         }
@@ -247,7 +257,7 @@ impl Vfs {
             });
         }
         self.remove_mapper(&pages, fh);
-        pages.writing.closed.borrow_mut().remove(&fh);
+        pages.writing.closes.forget(fh);
         self.handles.remove(fh);
         self.pages.remove_handle(pages.vnode(), fh);
         if self.pages.of(pages.vnode()).is_none() {

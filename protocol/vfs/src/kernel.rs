@@ -142,6 +142,9 @@ pub trait Kernel {
     /// From the thread's `syscall` in `/proc`.
     fn system_call(&self, origin: Origin) -> Finished<SystemCall>;
 
+    /// From the thread's `status` in `/proc`.
+    fn process_of(&self, thread: u32) -> Option<u32>;
+
     fn protections(&self) -> Protections;
 
     /// One number for all the subordinate uids of a user who runs containers, and otherwise the uid itself.

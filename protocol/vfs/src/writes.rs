@@ -7,18 +7,20 @@
 //! | File | Mechanism |
 //! |---|---|
 //! | `appends` | Which writes are appends. |
+//! | `closes` | Which writes no `close` may follow. |
 //! | `pauses` | Taking the inode's lock, so that a token goes between two calls. |
 //! | `stores`, `originals` | Stores to mappings, and what their pages held before. |
 //! | `partings` | Dropping what can be dropped, while dirty pages wait for another machine. |
 
 mod appends;
+mod closes;
 mod originals;
 mod partings;
 mod pauses;
 mod stores;
 
 use std::cell::RefCell;
-use std::collections::{BTreeMap, BTreeSet};
+use std::collections::BTreeMap;
 use std::ops::Range;
 use std::pin::pin;
 use std::rc::Rc;
@@ -34,6 +36,7 @@ use larkfs_map::Quotas;
 use scopeguard::ScopeGuard;
 
 use self::appends::FormerEnds;
+use self::closes::Closes;
 use self::originals::Originals;
 use self::pauses::Pauses;
 use self::stores::Stores;
@@ -74,8 +77,7 @@ pub struct AllocateMode {
 /// What these mechanisms know of one open vnode.
 #[derive(Default)]
 pub(crate) struct Writing {
-    /// The handles that have had a `close`, and no call since that needs a descriptor.
-    pub closed: RefCell<BTreeSet<Fh>>,
+    pub closes: Closes,
     pub former_ends: FormerEnds,
     pub originals: Originals,
     pauses: Pauses,
@@ -149,9 +151,10 @@ impl Vfs {
                 self.allow_for_sweep(vnode, len.next_multiple_of(PAGE_BYTES)).await?;
             }
             let flags = WriteFlags {
-                sync: flags.sync || self.may_lack_descriptor(origin, &pages, fh).await,
+                sync: flags.sync || self.may_lack_descriptor(origin, &pages, fh, &aim).await,
                 ..flags
             };
+            let closer = pages.writing.closes.closer(fh);
             self.client.wait_for_room(handle, data.len()).await?;
             let place = self.place(origin, &pages, handle, &aim, flags.append).await?;
             let may_go_on = self.may_go_on(origin, &aim, place, flags).await;
@@ -182,7 +185,13 @@ impl Vfs {
                 () if flags.sync => Saving::Now,
                 () => Saving::Later,
             };
-            Ok(self.client.write(handle, place, data, revoke, saving).await?)
+            self.client.write(handle, place, data, revoke, saving).await?;
+            if pages.writing.closes.closer(fh) != closer
+                && self.may_lack_descriptor(origin, &pages, fh, &aim).await
+            {
+                self.client.save(vnode.ino()).await?;
+            }
+            Ok(())
         }
         .await;
         let grows = written.is_ok() && aim.end > *self.kernel_sizes(vnode).start();
@@ -284,10 +293,10 @@ impl Vfs {
     }
 
     /// Comes with each `close`. Also lets go of the `fcntl` locks that `lock_owner` has on the file.
-    pub async fn flush(&self, _: Origin, vnode: Vnode, fh: Fh, lock_owner: u64) -> Result<()> {
+    pub async fn flush(&self, origin: Origin, vnode: Vnode, fh: Fh, lock_owner: u64) -> Result<()> {
         let Some(pages) = self.pages.of(vnode).filter(|_| fh != Fh::OF_ERRANDS) else { return Ok(()) };
         self.note_close(&pages, fh);
-        pages.writing.closed.borrow_mut().insert(fh);
+        pages.writing.closes.note(fh, origin.thread);
         let owner = LockOwner { family: LockFamily::Fcntl, id: lock_owner };
         let flushed = self.client.flush(self.handle_after_stores(vnode, fh).await, Some(owner));
         futures::join!(self.announce_lingering(&pages), flushed).1?;
@@ -302,16 +311,6 @@ impl Vfs {
     /// Saves all that has been written on this machine.
     pub async fn syncfs(&self) -> Result<()> {
         Ok(self.client.sync().await?)
-    }
-
-    /// io_uring can write to a file whose descriptors have all been closed. No `FLUSH` would then save that.
-    async fn may_lack_descriptor(&self, origin: Origin, pages: &FilePages, fh: Fh) -> bool {
-        let is_closed = pages.writing.closed.borrow().contains(&fh);
-        if is_closed && matches!(self.kernel.system_call(origin).await, SystemCall::Write { .. }) {
-            pages.writing.closed.borrow_mut().remove(&fh);
-            return false;
-        }
-        is_closed
     }
 
     /// Whether the kernel may have split a write, and this is not its last piece.

@@ -96,6 +96,10 @@ pub fn identify(origin: Origin) -> Caller {
     caller
 }
 
+pub fn process_of(thread: u32) -> Option<u32> {
+    numbers(read(thread, "status")?.lines().find_map(|line| line.strip_prefix("Tgid:"))?).next()
+}
+
 /// Whether the caller has the capability over every file.
 pub fn is_capable(origin: Origin, capability: CapabilitySet) -> bool {
     Credentials::of(origin)
