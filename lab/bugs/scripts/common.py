@@ -1,11 +1,12 @@
 """A loopback cluster whose nodes can each be given their own disk, options and environment. Needs root."""
-import contextlib, fcntl, glob, hashlib, json, os, random, shutil, signal, subprocess, sys, tempfile, time, urllib.request
+import contextlib, ctypes, fcntl, glob, hashlib, json, os, random, shutil, signal, subprocess, sys, tempfile, time, urllib.request
 from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
 
 BEGAN = time.time()
 # It stays while its node is down, and the next node takes it over.
 IS_NEW_MOUNT = os.environ.get("LARKFS_NEW_MOUNT") == "true"
+MNT_FORCE, MNT_DETACH = 1, 2
 EXT4 = ["mkfs.ext4", "-q", "-N1024", "-b4096", "-Elazy_journal_init=1"]
 
 
@@ -162,7 +163,8 @@ class Cluster:
                 process.wait()
         for path in self.mounts + self.volumes:
             # A mount that could not be taken over stays beneath the next.
-            while run("umount", "-l", "-c", *["-f"] * (path in self.mounts), path)[0] == 0:
+            # Starting `umount` would close a copy of each open file first, and so wait for the dead node's successor.
+            while ctypes.CDLL(None).umount2(os.fsencode(path), MNT_DETACH | MNT_FORCE * (path in self.mounts)) == 0:
                 pass
         # Off so that a case leaves nothing behind. Set it to trace a failure, as `lab/bugs/run` does. It has no measured
         # gain, and no journal entry.

@@ -4,7 +4,8 @@ A `close` of the file itself would wait for that node. So the last references to
 There are several files, since a call waits for the node's lease to end if that node is also the file's manager.
 Exits 1 if a try is refused, 0 if none is, 2 if one is refused even while the node answers.
 """
-import fcntl, os, signal, socket
+import fcntl, os, signal, socket, time
+from pathlib import Path
 from common import each, judge, say
 
 FILES = 8
@@ -26,7 +27,10 @@ def count_refusals(cluster, name, is_silent):
         fcntl.flock(descriptor, fcntl.LOCK_EX), os.close(descriptor)
     if is_silent:
         cluster.processes[1].send_signal(signal.SIGSTOP)
-        os.waitid(os.P_PID, cluster.processes[1].pid, os.WSTOPPED)
+        # `waitid` would wait for ever for the thread that has started the errands, which sleeps until they end.
+        while "(stopped)" not in Path(f"/proc/{cluster.processes[1].pid}/status").read_text():
+            pass
+        time.sleep(0.01)
     receiving.close()
     return sum(each(is_refused, rivals))
 
