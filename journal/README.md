@@ -92,6 +92,7 @@ Each entry records a design decision: the problem, the options with their number
 ## History
 - [snapshots.md](snapshots.md): One consistent cut of the whole cluster, each minute.
 - [backup.md](backup.md): A backup is a plain tree that equals a snapshot.
+- [no-copies-in-turn.md](no-copies-in-turn.md): Backups replace copying machines one by one, so disks no longer keep moved data.
 - [usage-and-quotas.md](usage-and-quotas.md): How a tree's bytes are counted and limited.
 
 ## Speed

@@ -1226,6 +1226,17 @@ A file that is still as it was created now needs none. My first guess was the `f
 | `nor_does_a_long_read_of_data_that_has_moved`, and the last two reads of `lost_data.rs` that used a long read | The new client has no read in parts. They make plain reads, and expect the same bytes and the same error. | Sound, by a second person, who read every changed assertion. No limit or seed has changed. |
 | `no_message_has_changed_under_this_wire_version`, `no_record_has_changed_under_this_disk_version` | Both became `no_layout_of_a_released_level_has_changed`, which pins what is stored and what is sent. | Sound, by a second person. It can no longer be recorded anew, which is stricter. |
 
+## Copies in turn are no longer a backup
+The promise that files come back from copies that were taken in turn was [withdrawn](no-copies-in-turn.md). What stays promised is that no byte is wrong, that every file which lacks any is named, and that copies from one moment lose nothing.
+
+| Test | Change | Verdict |
+|---|---|---|
+| Five tests of remnants in `store/tests/disk.rs`, eight in `restoring.rs`, and two planted bugs | Deleted with the remnants. The tests of copying back from old segments stay | |
+| `no_file_is_lost_that_moves_while_running_machines_are_copied_in_turn`, `files_from_before_a_round_of_backups_are_not_moved_during_it`, and `restore` in `lab/outside/aimed.py` | Same seeds and steps. Each file must read right, or be named as lost | |
+| `sim --disaster` | An old file may be lost, if it is named, unless all disks were copied at one moment and all are put back. In that case it is stricter: a full disk is no excuse any more | |
+| `a_long_read_gives_what_lies_before_lost_bytes_and_then_fails` | It wiped three machines that happened to hold the file. It now picks three that do | |
+| The planted bug `copies-need-know-no-reign` | Became `stamps-do-not-leap`, with the rule | |
+
 ## The new mount's last failures
 Whoever gave a verdict here did not write the change.
 

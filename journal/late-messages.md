@@ -35,7 +35,7 @@ it would add up to 100 ms to each step of every real move, and on a real link th
 | `--stragglers 8000` | 4 of 500 | All in the stage above: 400074288, 400074428, 400074443 and 400074482 |
 | `--lone-fault 8` | 1 of 700 | B5, as above |
 | `--sick` | 1 of 500 | A sound disk set its metadata aside. [Cured](bugs/L34-a-later-backup-stopped-a-restored-cluster.md) |
-| `--heavy` | 1 of 400 | In 400079179, calls never return (H38). It fails in the same way at ea180212, and has not been traced |
+| `--heavy` | 1 of 400 | In 400079179, calls never return (H38). It fails in the same way at ea180212. [Cured](bugs/H38-a-shard-needed-the-replica-that-had-no-room.md) |
 | The other thirteen | 0 of 7,600 | |
 
 On later builds, 280 seeds with `--disaster` and 40 with `--fuzz` passed.

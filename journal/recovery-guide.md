@@ -23,6 +23,13 @@ Following the text corrected it in four places.
 
 The steps for `forming` and for swapped disks, and those for two sides of a switch, were not followed again. `second_founder.py`, `swapped_seats.py` and `restores_and_gone_machines.py` cover those cases.
 
+## The four files that vanished
+Whatever a lost shard had lies below some name that leads into it from a shard that is left. That name is listed as `dangling`, and stands for all below it. The root directory is the one that no name leads to.
+So if its shard has no copy, a directory in it whose shard has none either is on no disk at all, and the command went on as if its list were whole. With five of seven dead, one shard in 21 has no copy.
+
+The drill had then been made to excuse any missing file once any shard began again empty, which in `most_dead` is always. Now the command says that the root's names are lost, and what to compare (`root_missing`).
+The drill excuses only whole directories of `/`, and only after those words. To keep the root's names in the map, which every node has, would name them; but every `mkdir` in `/` would then be a commit of the council, for a case in which a backup has the list anyway.
+
 ## Rough edges that are left
 - A copy that waits for a witness logs that once for each shard.
 - Status said "files whose loss was accepted are still there" after they had been deleted. By the code, they are kept for ten minutes for the dead machines.

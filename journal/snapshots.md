@@ -45,6 +45,23 @@ A rule such as "history may take half of the free space" drops the history just 
 From 90% the chair drops 1, 2, 4 and more snapshots, two seconds apart, and from 95% all. The cleaner is pressed only from 97%. Saves count scheduled history as garbage, and so wait for it rather than fail.
 At first any shard without room for metadata dropped all history too. One artist's full disk can cause that, so it now counts only from 75%.
 
+### `ENOSPC` at 68%
+One run of `scripts/bench-space peak --fill 0.30 --schedule 60x1s` gave `ENOSPC` with the disks 68% used, after five killed runs had left their clusters on the same host's disk. Each of those holds up to 16 GB, and the disk had about 60.
+68% is also just what that load comes to with a minute of history, so the cluster was never crowded. We could not bring it back:
+
+| Real nodes, with `--schedule 60x1s` and `--fill 0.30`, one run each | Used at the end | `ENOSPC` |
+|---|---|---|
+| `peak`, 12 nodes of 768 MiB | 86% | None |
+| `overwrite`, 8 of 128 MiB, 1.5 times their capacity at 79 MB/s, on the new mount | 85% | None |
+| `overwrite`, 12 unequal disks, twice their capacity at 128 MB/s | 75% | None |
+| `overwrite`, 8 of 128 MiB on one disk of 700 MiB | 89% of what was left | None |
+
+So the host's disk remains the likely cause, by inference. But reading the rules for it found a real way for history to cost a save, at any fill. The history of names and of small files is metadata, and lies on the five disks of one shard.
+Those could fill while the cluster was under 75%, where no snapshot was dropped for a shard, and the manager refused after 2 s without a thought for history. The reason for the 75% was wrong too: a disk that others have filled stops no shard.
+
+Now metadata follows the rule that data has: **whoever lacks room says so, history goes, and a save waits while it does.** In `nor_does_history_that_is_all_metadata_cost_a_save` the slowest save takes 6.0 s, most of it for the replicas to compact their databases.
+To drop history before the shard is full would spare that wait, but needs a second threshold for a case that takes terabytes of old inodes on real disks.
+
 ## `.snapshot`
 It shares nothing with the rest of the mount, since nothing in it changes. A snapshot and an inode number do not fit in one node id of 64 bits, so the node keeps a table, and files that are open there go stale at a restart.
 

@@ -40,4 +40,4 @@ So it is simpler and somewhat better, at a tenth more copying. It does not cure 
 |---|---|
 | One deadline for a whole save | The first form above ended the long save of `one_save_behind_slow_deletes_ends_within_five_seconds` in time, and was the one that refused data which fitted. That is the second attempt with this outcome. |
 | Keep a node's room free for repair, against [B4](bugs/B4-repair-never-ended.md) | Six nodes would fill to 80%, where users are promised 92% ([room.md](room.md)). |
-| Delete remnants | Copies that are taken one machine at a time need them. |
+| Delete remnants | Copies that are taken one machine at a time needed them. They have [since gone](no-copies-in-turn.md). |

@@ -151,6 +151,8 @@ even if the machine could not help. A manager keeps the id of each lost segment 
 ## What is left
 For a later backup that turns up after a restore of all machines, see [L34](L34-a-later-backup-stopped-a-restored-cluster.md).
 
+Remnants have [since been deleted](../no-copies-in-turn.md), with the promise that the next paragraph is about.
+
 **More moves than the remnants have room for** (forced). A stripe that is rewritten in the middle of a round is in the later copies only if its old place is kept, and a disk cannot know that a round is under way.
 So to cover every round it would have to keep all that ever moved. To wait or to refuse instead means never to free room that a live byte has shared, and never to hand a fragment over: a cluster that is half dead bytes would refuse saves,
 and no machine could be retired. Some bound is therefore forced, though its size is a choice: 12% of a disk, 80% of fill, 32,768 fragments, 16 earlier places, and an hour on a drained disk. `and_so_they_do_if_the_round_outlasts_those` is expected to fail.

@@ -58,8 +58,31 @@ The two tests that were expected to fail now pass, and also check every file. `a
 **A bug in that rule.** At first a drained disk had to know its reign too. In `sim --sick --seed 400058256`, one lost power between its lease and the saving of the map, and set its sound metadata aside.
 Now only a copy must. Test: `a_drained_disk_that_lost_power_before_it_had_saved_the_map_is_not_taken_for_old`. By the code, copies that lose power in that moment of their first start still set theirs aside, and may then need `accept-loss`.
 
+## A later snapshot: stamps leap
+The third form remained for a later *snapshot*, which does not show that it is a copy. Its stamp was higher than any that the others had seen, because Tuesday had written more frames than the restored node had since.
+
+Now a disk's stamps leap by 2^32 each time that its replicas start (`Wal::leap`). Two copies with the same map are from one run. Once the node has run again from the earlier, the others have seen a stamp far beyond the later one's, and that is found old like any old disk.
+The leap is a record in the log, so it is durable before anybody hears of it, and a power cut cannot make a sound disk look old. So the rule about reigns is deleted, with its bug and the case that it left.
+
+| Option | |
+|---|---|
+| Leap in the checkpoint that opens the disk | That is before the disk has been vouched for, so two restarts would make any old disk look new. Rejected |
+| A note before each enrolment, that the map may lag | A hung or full disk would then keep a node from its lease. Rejected |
+| Leap at every start of the replicas | Built first. A founder's disk from when it was alone starts by itself, leaps, and then passed for current. An existing test showed it |
+| **Leap unless the disk knows no peer** | Chosen |
+
+**A machine that missed the restore** has never run on the earlier copy, so no stamp shows anything. With the same map it joined, and kept commits that its groups had forgotten: a new test showed that.
+Terms never fall along a log. So a replica that is offered an entry of a later term at an index that it has committed knows that the histories differ. It takes no such entry, and if it has only just started, its node stops with a message and keeps its disk.
+At first any such replica stopped its node. A test of two early snapshots then showed their false council stopping two sound machines.
+To catch up instead would give up Tuesday's saves, perhaps for a rollback that nobody meant.
+
+Tests: `nor_does_a_later_snapshot`, and `a_machine_that_missed_a_restore_in_which_the_map_stayed_the_same_stops_and_keeps_its_disk`. Planted bug: `stamps-do-not-leap`.
+
+**A side effect showed a hang.** The one more frame at each start made `a_cluster_whose_disks_are_all_filled_by_something_else_outlives_power_cuts` fail. The log grew in steps of 256 KiB, and only when it had reached the end of the last.
+So what a node could still write on a full disk was anything from nothing to a step, and the test had passed by luck. The log now keeps one whole step in hand, for at most 512 KiB more of each disk. It does not where under 64 MiB of `capacity` are left: on the tests' tiny disks, that cost room for files.
+
 ## What is left
-The third form remains for a later *snapshot*, which does not show that it is a copy. The last row above is the cure that was considered.
+A node that has written over 2^32 frames between two copies, with no change of the map. The default schedule of snapshots changes the map each minute.
 
 ## The cost (reasoned)
 - A start from a copy or a drained disk takes one more survey, which is up to 2 s if a machine that it asks is off.

@@ -17,7 +17,8 @@ Behind links of 10 to 50 Mbit/s everything was saved, in up to 110 s, also from 
 When all four nodes were stopped at once under load, the last was left without a cluster, gave up some stores and ended with 1. So end the jobs first. Neither systemd's extension of its limit nor the bound of ten minutes was tried.
 
 ## What is left
-A link or disk so slow that no commit succeeds in 20 s is still taken for out of reach, though now with status 1. No test shows that.
+A link or disk so slow that no commit succeeded in 20 s was still taken for out of reach. The node now goes by its lease, which is what "within reach" means: it gives up after 20 s without one, or after ten minutes in all.
+The price is that a stop with unsaved writes to a shard that has no manager takes the ten minutes. A second signal still ends it. Test: `a_stop_waits_for_a_link_on_which_no_save_ends_in_twenty_seconds`.
 
 A `write` that is under way as the node ends its mount gives `ECONNABORTED`, but its bytes can be saved all the same. That befell 10 of 24 writers in six stops, with and without `O_DSYNC`.
 `operations/failed_write_at_a_stop.py` shows it. It was not traced, and no cure was tried.

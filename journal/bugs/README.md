@@ -97,6 +97,7 @@ The *first audit of the code* is the [hostile reading of `d214d2e`](../open-bugs
 - [H30](H30-a-long-read-crawls-after-a-pause.md): A long read crawled after three of its stores had been paused.
 - [H34](H34-a-file-hangs-amid-appends-and-fills.md): A file hung on one machine amid appends, truncations and fills.
 - [H32](H32-shards-without-a-manager-after-a-restore.md): Shards had no manager after a restore from snapshots that were taken amid a drain.
+- [H38](H38-a-shard-needed-the-replica-that-had-no-room.md): A shard could not commit without a replica that had no room for its snapshot.
 
 ## Wrong answers
 - [W1](W1-cached-reads.md): Reads through the page cache were short, stale or padded with zeroes.

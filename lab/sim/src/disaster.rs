@@ -79,9 +79,10 @@ pub(crate) fn stages(studio: &mut Studio, archive: &Rc<Archive>, disaster: Disas
         archive.is_open.set(true);
         strike(studio, archive, disaster, &backups);
         let named = recover(studio, archive, drained)?;
-        // Remnants give way to whatever fills a disk.
-        let may_lose =
-            disaster == Disaster::MostSeatsEmptied || studio.scenario.harms.contains(&Harm::FullDisk);
+        // Only copies of all the disks at one moment are a backup. Among others, what has moved may be whole in none.
+        let is_backup = matches!(disaster, Disaster::AllRestored | Disaster::AllRestoredTwice)
+            && backups.values().all(|&(taken_at, _)| taken_at == safe_until);
+        let may_lose = !is_backup;
         let is_old = move |saved_at: Duration| saved_at < safe_until;
         judge(studio, archive, &named, may_lose, is_old)?;
 

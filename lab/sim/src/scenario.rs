@@ -152,7 +152,6 @@ impl Scenario {
         Scenario { retires: true, drains: false, lone_fault: false, ..self }
     }
 
-    /// The disks are roomy, since full ones keep no remnants for backups.
     pub fn with_disaster(self) -> Scenario {
         let disaster = Some(Disaster::ALL[self.seed as usize % Disaster::ALL.len()]);
         Scenario { disaster, lone_fault: false, cramped: false, capacity_bytes: 1024 * MIB as u64, ..self }

@@ -30,12 +30,6 @@ const REST_WITHOUT_ROOM: Duration = Duration::from_secs(2);
 /// Jobs shrink when one finds no room, since only a lone victim is sure to be lent room by its own disks. Each that
 /// succeeds lets the next be this much larger.
 const JOB_GROWTH_BYTES: usize = SEGMENT_BYTES_MAX / 32;
-/// A node is stopped to be backed up, and the others may follow one by one. Data that moves during such a round has its old
-/// stripe in some of the backups and its new one in the rest, and may be whole in neither. So nothing is moved for this
-/// long after a stop.
-const REST_AFTER_STOP: Duration = Duration::from_secs(600);
-/// On fuller disks, saves would be refused before the cleaner had caught up.
-const REST_USED_PERCENT_MAX: u64 = 80;
 /// How many nodes are offered a job, on ever easier terms.
 const WORKERS_TRIED: [(Activity, usize); 3] =
     [(Activity::Idle, 10), (Activity::Loading, 4), (Activity::Saving, 4)];
@@ -117,12 +111,9 @@ impl Cleaner {
         pressure: Pressure,
         bar: f64,
     ) -> Option<Vec<Victim>> {
-        let (view, now) = (&self.0.view, self.0.view.host().wall_clock());
+        let now = self.0.view.host().wall_clock();
         if pressure.is_easy() {
-            let space = view.cluster_space();
-            let rests = view.last_stop().is_some_and(|at| view.host().now() - at < REST_AFTER_STOP)
-                && space.used_bytes <= space.fillable_bytes() / 100 * REST_USED_PERCENT_MAX;
-            return if rests { None } else { survey.easy_job(busy, now) };
+            return survey.easy_job(busy, now);
         }
         // A good victim that cannot pay alone, such as a scrap, takes worse ones along.
         let good_ones = survey.job(busy, |victim| victim.score(now) >= bar);

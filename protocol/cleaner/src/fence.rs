@@ -46,7 +46,6 @@ impl Cleaner {
     /// Backups of different ages may hold a file's bytes where its shard no longer has them, or does not yet. So nothing from
     /// before the cluster last started is swept until the shard is known to have no unreadable file, or an operator has
     /// accepted their loss. Such files may be kept for years, so then only what they might be copied back from stays.
-    /// That stays however young it is: stores that have run on take it back from their remnants, and the copy may take a while.
     async fn fates_for_sweep(
         self,
         manager: Rc<Manager>,

@@ -13,15 +13,14 @@ use std::rc::Rc;
 use std::time::Duration;
 
 use futures::channel::mpsc;
-use futures::future::{join_all, join3, select};
+use futures::future::{join, join_all, select};
 use futures::{StreamExt, TryStreamExt};
 use larkfs_base::{NodeId, Segment, SegmentId};
 use larkfs_host::Signal;
-use larkfs_host::rpc::Request;
 use larkfs_manager::Manager;
 use larkfs_meta::Redirect;
 use larkfs_shard::State;
-use larkfs_store::{Delete, DeleteMoved, slot_of};
+use larkfs_store::{Delete, slot_of};
 use larkfs_stripe::Fragment;
 
 use crate::Cleaner;
@@ -90,17 +89,11 @@ impl Cleaner {
         let unfenced: BTreeSet<SegmentId> =
             manager.applied(|state| ids().filter(|&id| !state.is_fenced(id)).collect()).await;
         let fencing = self.fences_past(manager.shard(), unfenced.iter().copied());
-        let by_cause = |state: State<'_>| dead.iter().partition(|it| state.is_moved_from(it.id));
-        let (mut moved, unmoved): (Vec<Segment>, Vec<Segment>) = manager.applied(by_cause).await;
-        let mut undeleted = self.kept_for_a_restore(manager, &moved).await;
-        moved.retain(|it| !undeleted.contains(&it.id));
-        let (of_moved, of_unmoved, fences) = join3(
-            self.delete_everywhere(&moved, DeleteMoved),
-            self.delete_everywhere(&unmoved, Delete),
-            fencing,
-        )
-        .await;
-        undeleted.extend(of_moved.into_iter().chain(of_unmoved));
+        let is_moved = |state: State<'_>| Vec::from_iter(ids().filter(|&id| state.is_moved_from(id)));
+        let mut undeleted = self.kept_for_a_restore(manager, &manager.applied(is_moved).await).await;
+        let doomed = Vec::from_iter(dead.iter().copied().filter(|it| !undeleted.contains(&it.id)));
+        let (failed, fences) = join(self.delete_everywhere(&doomed), fencing).await;
+        undeleted.extend(failed);
         let fence_of: BTreeMap<NodeId, SegmentId> = fences.iter().map(|&it| (it.writer.node, it)).collect();
         let is_passed = |id: &SegmentId| fence_of.get(&id.writer.node).is_some_and(|fence| id < fence);
         let is_done = |id: &SegmentId| !undeleted.contains(id) && (!unfenced.contains(id) || is_passed(id));
@@ -121,10 +114,10 @@ impl Cleaner {
     ///
     /// So those of the `moved` that are from before the last start of the whole cluster stay until it is known what the shard
     /// has lost, unless room is short. The origins of what it has lost stay in any case.
-    async fn kept_for_a_restore(&self, manager: &Manager, moved: &[Segment]) -> BTreeSet<SegmentId> {
+    async fn kept_for_a_restore(&self, manager: &Manager, moved: &[SegmentId]) -> BTreeSet<SegmentId> {
         let summary = manager.applied(|state| state.loss_summary()).await;
         let started_at = self.0.view.map().started_at;
-        let earlier = moved.iter().map(|it| it.id).filter(|id| id.writer.epoch < started_at).collect();
+        let earlier = moved.iter().copied().filter(|id| id.writer.epoch < started_at).collect();
         match summary.verified_through < started_at && Pressure::now(&self.0.view).is_easy() {
             true => earlier,
             false => self.origins_of_losses(manager, &earlier).await,
@@ -132,11 +125,7 @@ impl Cleaner {
     }
 
     /// Returns the segments that a holder who is up may still have.
-    pub(crate) async fn delete_everywhere<R: Request>(
-        &self,
-        dead: &[Segment],
-        request: fn(Vec<Fragment>) -> R,
-    ) -> BTreeSet<SegmentId> {
+    pub(crate) async fn delete_everywhere(&self, dead: &[Segment]) -> BTreeSet<SegmentId> {
         let view = &self.0.view;
         let mut by_holder: BTreeMap<NodeId, Vec<Fragment>> = BTreeMap::new();
         let mut undeleted = BTreeSet::new();
@@ -152,7 +141,7 @@ impl Cleaner {
         }
         let failures = join_all(by_holder.into_iter().map(async |(holder, fragments)| {
             view.rpc()
-                .call(holder, &request(fragments.clone()), DELETE_TIME_MAX)
+                .call(holder, &Delete(fragments.clone()), DELETE_TIME_MAX)
                 .await
                 .err()
                 .map(|_| fragments)

@@ -10,13 +10,12 @@ use std::pin::pin;
 use std::rc::Rc;
 use std::time::Duration;
 
-use futures::future::{join3, select};
+use futures::future::{join, select};
 use futures::{StreamExt, stream};
 use larkfs_base::ShardId;
 use larkfs_host::Signal;
-use larkfs_map::Readability;
 use larkfs_shard::Fate;
-use larkfs_store::{DeleteMoved, LIST_PAGE_FRAGMENTS};
+use larkfs_store::LIST_PAGE_FRAGMENTS;
 use larkfs_stripe::Fragment;
 
 use crate::Cleaner;
@@ -64,19 +63,7 @@ impl Cleaner {
         self.0.store.on_stored(move |fragment| arrivals.add(fragment));
         let strays = unvetted.clone();
         self.0.repair.on_unclaimed(move |fragment| strays.add(fragment));
-        let (rounds, doubts) = (self.vet_in_rounds(&unvetted), self.doubt_everything_at_times(&unvetted));
-        join3(rounds, doubts, self.doubt_remnants_after_losses(&unvetted)).await;
-    }
-
-    /// A shard with unreadable files calls all its old segments live, and the next full sweep may be hours away.
-    async fn doubt_remnants_after_losses(&self, unvetted: &Unvetted) {
-        let (view, store) = (&self.0.view, &self.0.store);
-        let is_harmed = || view.map().readability >= Readability::Unavailable;
-        while !store.unswept_remnants().is_empty() {
-            view.map_changed().wait_until(is_harmed).await;
-            view.map_changed().wait_until(|| !is_harmed()).await;
-            store.unswept_remnants().into_iter().for_each(|fragment| unvetted.add(fragment));
-        }
+        join(self.vet_in_rounds(&unvetted), self.doubt_everything_at_times(&unvetted)).await;
     }
 
     async fn doubt_everything_at_times(&self, unvetted: &Unvetted) {
@@ -128,10 +115,7 @@ impl Cleaner {
                 .for_each_concurrent(CALLS_AT_ONCE, |(shard, it)| self.vet(shard, it, unvetted))
                 .await;
             if !unvetted.awaited.borrow().is_empty() {
-                // After a power cut, no shard gives up a remnant until it has been verified.
-                let mut undecided = BTreeSet::from_iter(store.unswept_remnants());
-                undecided.retain(|remnant| unvetted.fragments.borrow().contains(remnant));
-                unvetted.awaited.borrow_mut().retain(|it| !round.contains(it) || undecided.contains(it));
+                unvetted.awaited.borrow_mut().retain(|it| !round.contains(it));
                 unvetted.changed.notify();
             }
         }
@@ -158,8 +142,6 @@ impl Cleaner {
         host.meters().add("cleaner_fragments_swept", dead.len() as u64);
         // All at once, or repair would rebuild each holder's part from the others' as fast as it is swept.
         let segments: Vec<_> = dead.iter().map(|fragment| fragment.segment).collect();
-        // Nobody remembers why a segment has died, so its bytes may have moved during a round of backups.
-        self.0.store.delete_moved(&dead);
-        self.delete_everywhere(&segments, DeleteMoved).await;
+        join(self.0.store.delete(dead), self.delete_everywhere(&segments)).await;
     }
 }

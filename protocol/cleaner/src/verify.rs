@@ -197,7 +197,7 @@ impl Cleaner {
     /// An operator is told to delete the files of a segment only once it is noted here as [salvaged](Manager::salvaged).
     pub(crate) async fn salvage(&self, manager: &Manager, segments: &[Segment]) -> bool {
         let view = &self.0.view;
-        let census = census(view, segments, Depth::Remnants).await;
+        let census = census(view, segments, Depth::Index).await;
         let mut is_done = segments.iter().all(|&it| census.is_conclusive(it));
         for &segment in segments.iter().filter(|&&segment| census.shows_lost(segment)) {
             let live = live_spans(manager, [segment]).await.into_iter();
@@ -245,7 +245,7 @@ impl Cleaner {
         let segments = Vec::from_iter(BTreeSet::from_iter(origins.iter().map(|it| it.from.segment)));
         let (mut are_all, mut is_any_awaited) = (true, false);
         for some in segments.chunks(Verify::SEGMENTS_MAX) {
-            let census = census(&self.0.view, some, Depth::Remnants).await;
+            let census = census(&self.0.view, some, Depth::Index).await;
             are_all &= some.iter().all(|&it| census.is_conclusive(it));
             is_any_awaited |=
                 some.iter().any(|&it| !census.shows_readable(it) && self.may_be_on_absent_node(it));

@@ -1,7 +1,8 @@
 //! Refusing to add metadata to a shard when one of its replicas has no room for it.
 //!
 //! A shortage may be brief, as when a disk has lent room to the cleaner. So changes wait through its first moments.
-//! If it lasts, the node's report says so, and from then on changes that find no room fail at once.
+//! If it lasts, the node's report says so, and the council drops all history that is not pinned. Once that has given back
+//! what it can, changes that find no room fail at once.
 
 use std::cell::Cell;
 use std::rc::Rc;
@@ -9,11 +10,16 @@ use std::time::Duration;
 
 use larkfs_base::{Instant, KIB};
 use larkfs_host::Signal;
+use larkfs_map::Retention;
 use larkfs_meta::{Redirect, Refusal};
 
 use crate::{Failure, Manager};
 
 const ROOM_WAIT_MAX: Duration = Duration::from_secs(2);
+/// The room of deleted rows comes back when each replica has compacted its database.
+const TRIMMED_ROOM_TIME: Duration = Duration::from_secs(15);
+/// For history that should give way, and does not.
+const HISTORY_WAIT_MAX: Duration = Duration::from_secs(40);
 /// Early enough for the council to know of a shortage by the time that a user does.
 const REPORTED_AFTER: Duration = Duration::from_secs(1);
 const ROOM_POLL: Duration = Duration::from_millis(100);
@@ -28,6 +34,8 @@ const AMPLE_BYTES: usize = 256 * KIB;
 pub(crate) struct Shortage {
     since: Cell<Option<Instant>>,
     began: Signal,
+    /// When old records were last deleted.
+    pub trimmed_at: Cell<Option<Instant>>,
 }
 
 impl Manager {
@@ -37,7 +45,11 @@ impl Manager {
         if self.shortage.since.replace(Some(since)).is_none() {
             self.shortage.began.notify();
         }
-        if self.host().now() - since >= ROOM_WAIT_MAX {
+        let now = self.host().now();
+        let is_history_leaving =
+            self.shortage.trimmed_at.get().is_some_and(|at| now - at < TRIMMED_ROOM_TIME)
+                || self.view.map().catalog.snapshots.values().any(|it| it.retention != Retention::Pinned);
+        if now - since >= if is_history_leaving { HISTORY_WAIT_MAX } else { ROOM_WAIT_MAX } {
             self.host().meters().add("manager_changes_refused_for_room", 1);
             return Err(Refusal::NoSpace.into());
         }

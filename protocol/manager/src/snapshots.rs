@@ -101,6 +101,7 @@ impl Manager {
             let (next, batch, effects) = step.await;
             if !batch.is_empty() {
                 self.host().meters().add("manager_trim_steps", 1);
+                self.shortage.trimmed_at.set(Some(self.host().now()));
                 self.propose(batch, &effects).await?;
             }
             let Some(next) = next else { return Ok(()) };

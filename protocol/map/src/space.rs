@@ -77,7 +77,7 @@ pub struct Space {
     /// What has been deleted in the last few seconds. Under steady churn, about as much is still on its way out.
     pub freed_bytes: u64,
     /// The part of `used_bytes` that its disk is about to let go of: the slots that have passed to other nodes, where
-    /// they count too, and what it had kept only for backups when it was restarted.
+    /// they count too.
     pub leaving_bytes: u64,
     /// The part of `used_bytes` that may have been deleted while its node was away. Its sweep is finding out.
     pub unswept_bytes: u64,

@@ -28,8 +28,9 @@ pub use status::{DataState, HistoryStatus, Status};
 
 /// A stop does not wait for ever for a cluster that is out of reach.
 const STANDSTILL_TIME_MAX: Duration = Duration::from_secs(20);
-/// Nor for one file that cannot be saved, while a program goes on writing another.
+/// Nor for a file that cannot be saved in a cluster that is within reach.
 const SAVING_TIME_MAX: Duration = Duration::from_secs(600);
+const REACH_POLL: Duration = Duration::from_millis(250);
 const LEAVING_TIME_MAX: Duration = Duration::from_secs(4);
 const HAND_OVER_TIME_MAX: Duration = Duration::from_secs(1);
 /// Calls that were sent before the others heard of the stop are still answered.
@@ -202,23 +203,25 @@ impl Node {
         self.leave().await
     }
 
-    /// The first part of a [stop](Node::stop). It waits for as long as writes are being saved, and returns whether all were.
+    /// The first part of a [stop](Node::stop). It waits for as long as the cluster is within reach, and returns whether all were.
     pub async fn save_all(&self) -> bool {
-        let (client, host) = (&self.0.client, self.0.view.host());
-        let (mut flushed, mut progress_at) = (pin!(client.flush_all()), host.now());
-        let limit = progress_at + SAVING_TIME_MAX;
+        let (client, view, host) = (&self.0.client, &self.0.view, self.0.view.host());
+        let (mut flushed, began) = (pin!(client.flush_all()), host.now());
+        let mut in_reach_at = began;
         loop {
-            match host.until(progress_at + STANDSTILL_TIME_MAX, &mut flushed).await {
+            let (outcome, now) = (host.timeout(REACH_POLL, &mut flushed).await, host.now());
+            in_reach_at = view.valid_lease().map_or(in_reach_at, |_| now);
+            match outcome {
                 Ok(Ok(())) => return true,
                 Ok(Err(error)) => tracing::error!(%error, "stopping with writes that could not be saved"),
-                Err(_) if client.last_saved() > progress_at && host.now() < limit => {
-                    progress_at = client.last_saved();
-                    continue;
-                }
-                Err(_) if !client.may_have_unsaved() => return true,
-                Err(_) => {
+                Err(_) if now - began >= STANDSTILL_TIME_MAX && !client.may_have_unsaved() => return true,
+                Err(_) if now - in_reach_at >= STANDSTILL_TIME_MAX => {
                     tracing::error!("stopping with unsaved writes, because the cluster is out of reach")
                 }
+                Err(_) if now - began >= SAVING_TIME_MAX => {
+                    tracing::error!("stopping with writes that are still unsaved after ten minutes")
+                }
+                Err(_) => continue,
             }
             return false;
         }

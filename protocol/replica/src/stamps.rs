@@ -3,6 +3,9 @@
 //! An old copy passes every checksum, so only others can tell. A disk's stamp is the number of the
 //! last frame that its log has synced. It rides on the node's messages, its peers remember the
 //! highest that they saw, and a node that starts asks them before it takes part in any group.
+//!
+//! Stamps also leap each time that the replicas start. So once a node has run again from one copy of its disk, a later
+//! copy from the same run is old too, although it has more frames.
 
 use std::cell::{Cell, RefCell};
 use std::collections::{BTreeMap, BTreeSet};

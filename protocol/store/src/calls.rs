@@ -102,15 +102,6 @@ impl Request for Delete {
     type Reply = ();
 }
 
-/// Like [`Delete`], for segments from which the cleaner may have moved bytes. Their fragments are left as remnants.
-#[derive(Debug, Clone, PartialEq, Serialize, Deserialize)]
-pub struct DeleteMoved(pub Vec<Fragment>);
-
-impl Request for DeleteMoved {
-    const METHOD: Method = Method(Service::Store, 8);
-    type Reply = ();
-}
-
 /// A hint to a slot's owner that this fragment is damaged or missing there, and should be mended.
 #[derive(Debug, Clone, PartialEq, Serialize, Deserialize)]
 pub struct Suspect(pub Fragment);
@@ -158,8 +149,6 @@ pub enum Depth {
     Index,
     /// It reads them all.
     Contents,
-    /// As for `Index`, but it first takes back any that it has left as a remnant.
-    Remnants,
 }
 
 #[derive(Debug, Clone, PartialEq, Serialize, Deserialize)]

@@ -41,9 +41,9 @@ pub struct Label {
 pub struct Entry {
     pub fragment: Fragment,
     pub offset: u64,
-    /// A batch is written only after those with lower numbers were synced. A remnant has zero.
+    /// A batch is written only after those with lower numbers were synced.
     pub batch: u64,
-    /// Remnants are numbered from one, in the order in which they were left. Any other fragment has zero.
+    /// Not read. An earlier release numbered the fragments that it kept after their bytes had moved. The sweep deals with those.
     pub rank: u64,
 }
 

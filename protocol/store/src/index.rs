@@ -12,7 +12,6 @@ use larkfs_stripe::{BLOCK_BYTES, Fragment};
 
 use crate::format::{self, CELLS_PER_ZONE, Entry, TABLE_BYTES};
 use crate::free::FreeRanges;
-use crate::remnants::Remnants;
 
 #[derive(Debug, Clone, Copy, PartialEq, Eq)]
 pub struct Place {
@@ -178,9 +177,7 @@ pub struct Index {
     free_cells: FreeRanges,
     warm: FreeRanges,
     holes: FreeRanges,
-    /// With the remnants.
     claimed_bytes: u64,
-    pub remnants: Remnants,
 }
 
 impl Index {
@@ -281,19 +278,14 @@ impl Index {
         self.groups.keys().copied().collect()
     }
 
-    /// Remnants do not count.
-    pub fn is_empty(&self) -> bool {
-        self.groups.is_empty()
-    }
-
     pub fn fragment_count(&self) -> usize {
         self.groups.values().map(BTreeMap::len).sum()
     }
 
-    /// What fragments take, counting those on their way in or out, and the tables. Remnants do not count.
+    /// What fragments take, counting those on their way in or out, and the tables.
     pub fn used_bytes(&self) -> u64 {
         let table_bytes = u64::from(self.zones.saturating_sub(1)) * TABLE_BYTES as u64;
-        self.claimed_bytes - self.remnants.bytes() + table_bytes
+        self.claimed_bytes + table_bytes
     }
 
     pub fn warm_bytes(&self) -> u64 {

@@ -9,7 +9,6 @@
 //! | `commit` | many fragments under one sync |
 //! | `format`, `index`, `free`, `recover` | the one file, and finding things in it |
 //! | `room`, `limits` | how much space there is, and who may take it |
-//! | `remnants` | what has moved elsewhere, and is left in the file for backups |
 //! | `sample` | finding out whether a failing disk still fails |
 //! | `pace` | the limit on the rate of upkeep |
 //! | `remind` | telling a slot's owner of a fragment that it may lack |
@@ -30,7 +29,6 @@ mod limits;
 mod pace;
 mod recover;
 mod remind;
-mod remnants;
 mod room;
 mod sample;
 mod serve;
@@ -50,8 +48,8 @@ use larkfs_stripe::{BLOCK_BYTES, Blocks, Fragment};
 use rand::RngCore;
 
 pub use crate::calls::{
-    Delete, DeleteMoved, Depth, Holdings, Holds, LIST_PAGE_FRAGMENTS, Lacking, List, Measure, Purpose, Put,
-    PutError, PutReply, Read, ReadError, StaleGroup, Suspect,
+    Delete, Depth, Holdings, Holds, LIST_PAGE_FRAGMENTS, Lacking, List, Measure, Purpose, Put, PutError,
+    PutReply, Read, ReadError, StaleGroup, Suspect,
 };
 pub use crate::census::{Census, ask_holders, census};
 use crate::commit::{Change, Queue};

@@ -14,7 +14,6 @@ use crate::format::{
     self, CELL_BYTES, CELLS_PER_ZONE, EMPTY_CELL, Entry, Label, SECTOR_BYTES, TABLE_BYTES, ZONE_BYTES,
 };
 use crate::index::{Entries, Index};
-use crate::remnants::Remnants;
 
 /// With more in its tables the whole disk is failing, and the store is left as it is.
 const BAD_SECTORS_MAX: usize = 16;
@@ -41,7 +40,7 @@ pub fn recover(disk: &dyn Disk) -> Result<Recovered, OpenError> {
     let file = disk.open(format::FILE_NAME)?;
     let size = file.size()?;
     let zones = size.div_ceil(ZONE_BYTES).max(1) as u32;
-    let (mut entries, mut remnants, mut bad_sectors) = (Entries::default(), Remnants::default(), Vec::new());
+    let (mut entries, mut bad_sectors) = (Entries::default(), Vec::new());
     let (mut label, mut last_batch, mut unsound_cells) = (None, 0, Vec::new());
     for zone in 0..zones {
         let table = read_table(&*file, size, zone, &mut bad_sectors)?;
@@ -50,7 +49,6 @@ pub fn recover(disk: &dyn Disk) -> Result<Recovered, OpenError> {
                 label = format::decode_cell(bytes);
             } else if let Some(entry) = format::decode_cell::<Entry>(bytes) {
                 last_batch = last_batch.max(entry.batch);
-                remnants.note_found(&entry);
                 if is_plausible(&entry, zones, size) {
                     entries.add(cell, entry)
                 } else {
@@ -97,8 +95,7 @@ pub fn recover(disk: &dyn Disk) -> Result<Recovered, OpenError> {
     file.sync()?;
     disk.sync_names()?;
 
-    let (mut index, gaps) = Index::new(zones, entries);
-    index.remnants = remnants;
+    let (index, gaps) = Index::new(zones, entries);
     for gap in gaps.into_iter().filter(|gap| gap.start < size) {
         let _only_costs_space = file.punch_hole(gap.start, gap.end.min(size) - gap.start);
     }

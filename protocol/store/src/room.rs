@@ -143,7 +143,7 @@ impl Room {
     pub fn warm_limit_bytes(&self, index: &Index) -> u64 {
         let space = self.space(index);
         let unused = hard_limit_bytes(space.capacity_bytes).saturating_sub(occupied_bytes(space));
-        unused.saturating_sub(index.remnants.bytes()).min(index.used_bytes() / 4).min(WARM_BYTES_MAX)
+        unused.min(index.used_bytes() / 4).min(WARM_BYTES_MAX)
     }
 
     pub fn note_freed(&self, bytes: u64) {
@@ -154,7 +154,7 @@ impl Room {
         let Space { metadata_bytes, margin_bytes, .. } = self.space(index);
         let metadata_bytes =
             (metadata_bytes - margin_bytes).saturating_sub(self.reserved_metadata_bytes.get());
-        let ours = index.used_bytes() + index.warm_bytes() + index.remnants.bytes() + metadata_bytes;
+        let ours = index.used_bytes() + index.warm_bytes() + metadata_bytes;
         let margin = DISK_MARGIN_BYTES.min(disk.total_bytes / 32);
         self.disk_allows_bytes.set(ours.saturating_add(disk.free_bytes).saturating_sub(margin));
         let free_bytes = disk.free_bytes.saturating_sub(margin / 2);
@@ -174,18 +174,14 @@ impl Store {
         let has_left = |id| map.group(id).is_some_and(|group| group.slot_of(self.0.view.me()).is_none());
         let mut space = Space { leaving_bytes: index.group_bytes.sum(has_left), ..self.space() };
         if self.0.room.is_being_swept.get() {
-            space.leaving_bytes += index.remnants.earlier_bytes.sum(|group| !has_left(group));
             space.unswept_bytes = index.group_bytes.sum(|_| true);
         }
         space
     }
 
-    /// Call this as a sweep of all fragments begins and ends. The remnants that it leaves may be last copies, and so count as used.
+    /// Call this as a sweep of all fragments begins and ends.
     pub fn note_sweep(&self, is_under_way: bool) {
         self.0.room.is_being_swept.set(is_under_way);
-        if !is_under_way {
-            self.0.index.borrow_mut().remnants.earlier_bytes = Default::default();
-        }
         self.report_space();
     }
 
@@ -255,9 +251,6 @@ impl Store {
             host.sleep(host.jitter(DISK_WATCH_INTERVAL)).await;
             self.0.room.freed_bytes.update(|[present, _]| [0, present]);
             self.measure_disk().await;
-            if self.has_excess_remnants() {
-                self.give_back_freed_space();
-            }
         }
     }
 

@@ -12,8 +12,8 @@ use larkfs_stripe::Fragment;
 
 use crate::commit::Change;
 use crate::{
-    Delete, DeleteMoved, Depth, Holds, LIST_PAGE_FRAGMENTS, Lacking, List, Measure, Purpose, Put, PutError,
-    PutReply, Read, StaleGroup, Store, Suspect,
+    Delete, Holds, LIST_PAGE_FRAGMENTS, Lacking, List, Measure, Purpose, Put, PutError, PutReply, Read,
+    StaleGroup, Store, Suspect,
 };
 
 const MAP_WAIT_MAX: Duration = Duration::from_millis(500);
@@ -45,12 +45,7 @@ impl Store {
         let store = self.clone();
         rpc.serve(move |_, lacking: Lacking| store.clone().lacking(lacking));
         let store = self.clone();
-        rpc.serve(move |_, holds: Holds| {
-            if holds.depth == Depth::Remnants {
-                store.take_back(&holds.fragments);
-            }
-            store.clone().holdings(holds)
-        });
+        rpc.serve(move |_, holds: Holds| store.clone().holdings(holds));
         let store = self.clone();
         rpc.serve(move |_, Measure| std::future::ready(store.space_with_queue()));
         let store = self.clone();
@@ -59,11 +54,6 @@ impl Store {
         rpc.serve(move |_, Delete(fragments)| {
             let store = store.clone();
             async move { store.delete(fragments).await }
-        });
-        let store = self.clone();
-        rpc.serve(move |_, DeleteMoved(fragments)| {
-            store.delete_moved(&fragments);
-            std::future::ready(())
         });
         let store = self.clone();
         rpc.serve(move |_, Suspect(fragment)| {

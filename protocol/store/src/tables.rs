@@ -99,8 +99,6 @@ impl Store {
                 enter((cell, Entry { fragment, offset, batch, rank: 0 }));
             }
         }
-        let remnants = &self.0.index.borrow().remnants;
-        remnants.keys().filter_map(|key| remnants.entry(key)).for_each(enter);
         sectors
     }
 }

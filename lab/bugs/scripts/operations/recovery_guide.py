@@ -24,7 +24,7 @@ class Operator:
     """Knows which machines are gone for good, and otherwise only what the commands print."""
 
     def __init__(self, cluster):
-        self.cluster, self.gone, self.named, self.outcomes = cluster, [], set(), {"right"}
+        self.cluster, self.gone, self.named = cluster, [], set()
         self.sums = fill(cluster.mounts, 4, 700_000)
         assert cluster.wait(cluster.is_ok)
 
@@ -62,8 +62,8 @@ class Operator:
         gone = ["--gone", ",".join(f"node-{index}" for index in self.gone)] if self.gone else []
         while "may yet come back" in (text := self.ask("accept-loss", "--yes", *gone)[1]):
             pass
-        if "begin again empty" in text:
-            self.outcomes.add("No such file or directory")
+        if "compare / with a backup" in text:
+            self.named |= {path.split("/")[0] for path in self.sums} - set(os.listdir(self.cluster.mounts[0]))
         for kind, path in re.findall(r"^(lost|dangling) +(.+)", text, re.MULTILINE):
             self.named.add(path := path.removeprefix(self.cluster.mounts[0]).lstrip("/"))
             if kind == "lost":
@@ -171,7 +171,7 @@ def case(cluster):
     kept = {path: it for path, it in operator.sums.items() if not {path, path.split("/")[0]} & operator.named}
     say(f"{len(kept)} files of {len(operator.sums)} were not named:", read := read_back(cluster.mounts[:1], kept, 20))
     may_lose = sys.argv[1] in ("three_dead", "three_wiped", "most_dead")
-    is_right = set(read) <= operator.outcomes and (may_lose or kept == operator.sums)
+    is_right = set(read) <= {"right"} and (may_lose or kept == operator.sums)
     return not (is_well and is_right and operator.ask("fsck")[0] == 0)
 
 

@@ -5,7 +5,7 @@ use std::rc::Rc;
 use std::time::Duration;
 
 use larkfs_base::{Epoch, Instant, MIB, lease_times};
-use larkfs_map::{Catalog, CatalogHead, Edit, Retention, Snapshot, Tier};
+use larkfs_map::{Catalog, CatalogHead, Edit, Report, Retention, Snapshot, Tier};
 use rand::Rng;
 
 use super::Chair;
@@ -16,7 +16,7 @@ const TIERS_MAX: usize = 8;
 const CROWDED_FREE_PERCENT: u64 = 10;
 /// With less than this, all go at once.
 const DIRE_FREE_PERCENT: u64 = 5;
-/// With less than this, so do they if metadata or a repair lacks room. With more, the cause is one machine's full disk,
+/// With less than this, so do they if a repair lacks room. With more, the cause is one machine's full disk,
 /// which must not cost everybody's history.
 const SHORTAGE_FREE_PERCENT: u64 = 25;
 /// In a small cluster, a few segments are more than those shares.
@@ -113,10 +113,11 @@ impl Chair {
         let free_bytes = space.fillable_bytes().saturating_sub(view.cluster_live_bytes());
         let slack_bytes = SLACK_BYTES.min(space.fillable_bytes() / 16);
         let is_below = |percent| free_bytes < space.fillable_bytes() / 100 * percent + slack_bytes;
-        if is_below(DIRE_FREE_PERCENT)
-            || is_below(SHORTAGE_FREE_PERCENT)
-                && of_those_up.any(|it| it.shards_without_room > 0 || it.repair_lacks_room)
-        {
+        // A shard's old records lie on a few disks, which they can fill however empty the rest are.
+        let lacks_room = |it: Report| {
+            it.shards_without_room > 0 || it.repair_lacks_room && is_below(SHORTAGE_FREE_PERCENT)
+        };
+        if is_below(DIRE_FREE_PERCENT) || of_those_up.any(lacks_room) {
             Room::Dire
         } else if is_below(CROWDED_FREE_PERCENT) {
             Room::Crowded

@@ -55,7 +55,7 @@ impl Contacts {
         self.rpc.set_reign(self.reign_of_lease(self.me.get()).map(Reign::id));
     }
 
-    pub(super) fn reign_of_lease(&self, node: NodeId) -> Option<Reign> {
+    fn reign_of_lease(&self, node: NodeId) -> Option<Reign> {
         let map = self.latest_map();
         map.lineage.reign_at(map.members.get(&node)?.lease_epoch)
     }

@@ -57,6 +57,8 @@ pub struct Refounding {
     pub shards_in_doubt: usize,
     /// No disk that answers has a copy of them, so they begin again empty.
     pub shards_missing: usize,
+    /// One of those has the root directory. What the others had is then under no name that could be listed.
+    pub root_missing: bool,
 }
 
 #[derive(Debug, Clone, PartialEq, thiserror::Error)]

@@ -1,10 +1,11 @@
 //! Snapshots: what they cost, and how they make way for saves. `larkfs-lab sim --snapshots` checks what is in them.
 
-use larkfs_base::{Epoch, Ino, MIB};
+use larkfs_base::{Epoch, Ino, KIB, MIB};
 use larkfs_history::History;
 use larkfs_map::{Order, Tier};
 use larkfs_meta::Name;
 
+use crate::cleaning::small_studio;
 use crate::studio::*;
 
 fn with_history<T: 'static>(
@@ -100,4 +101,19 @@ fn scheduled_history_makes_way_for_saves_and_pinned_history_does_not() {
     drop_all(&studio);
     studio.run_for(seconds(20.0));
     assert_eq!(studio.status(0).used_bytes, empty_bytes);
+}
+
+/// Small files live in their inodes, so their history fills the five disks of one shard while the rest stay empty.
+#[test]
+fn nor_does_history_that_is_all_metadata_cost_a_save() {
+    const FILES: usize = 200;
+    let studio = small_studio(3, 12, 8 * MIB);
+    order(&studio, Order::Schedule(Some(vec![Tier { interval_seconds: 1, keep: 400 }])));
+    for round in 0..24 {
+        (0..FILES).for_each(|number| studio.save(0, &format!("note {number}.{round}"), 4 * KIB));
+        studio.run_for(seconds(1.2));
+        (0..FILES).for_each(|number| remove(&studio, 0, &format!("note {number}.{round}")));
+    }
+    let history = studio.status(0).history;
+    assert!(history.shortened_seconds_ago.is_some() && history.snapshots > 0, "{history:?}");
 }

@@ -6,7 +6,7 @@ use larkfs_world::DiskImage;
 
 use crate::lost_data::Project;
 use crate::refounding::{
-    accept_loss, ask, assert_recovered, back_up_at_once, reimage, seated, start, supervise,
+    accept_loss, ask, assert_recovered, back_up_at_once, reimage, seated, snapshot_at_once, start, supervise,
 };
 use crate::studio::{Studio, seconds};
 
@@ -255,11 +255,21 @@ fn a_backup_from_after_the_council_was_founded_anew_keeps_no_member_from_startin
 /// No lineage then shows a fork. The later backup has the higher stamps, and commits that the restored shards never had.
 #[test]
 fn a_later_backup_with_the_very_same_map_never_votes() {
+    a_later_disk_with_the_same_map_is_found_old(back_up_at_once);
+}
+
+/// It does not show that it is a copy.
+#[test]
+fn nor_does_a_later_snapshot() {
+    a_later_disk_with_the_same_map_is_found_old(snapshot_at_once);
+}
+
+fn a_later_disk_with_the_same_map_is_found_old(copy: fn(&Studio) -> Vec<DiskImage>) {
     for (seed, nodes, is_cold_start) in [(0, 3, false), (1, 3, true), (2, 5, false), (3, 5, true)] {
         let mut project = Project::save(seed, nodes, &SIZES);
-        let (monday, version) = (back_up_at_once(&project.studio), project.studio.map(0).version);
+        let (monday, version) = (copy(&project.studio), project.studio.map(0).version);
         (0..1000).for_each(|number| project.write(number % nodes, &format!("tuesday {number}"), 100));
-        let tuesday = back_up_at_once(&project.studio);
+        let tuesday = copy(&project.studio);
         assert_eq!(project.studio.map(0).version, version);
         restore_and_work_on(&mut project, &monday);
 
@@ -272,6 +282,25 @@ fn a_later_backup_with_the_very_same_map_never_votes() {
         studio.wait_until_ok(0, seconds(120.0));
         assert_eq!(studio.count("council_disks_erased"), 1, "in seed {seed}");
         assert_eq!(assert_recovered(&mut project), [].into(), "in seed {seed}");
+    }
+}
+
+/// No stamp shows this disk to be of another history, since its node has never run on an earlier one.
+#[test]
+fn a_machine_that_missed_a_restore_in_which_the_map_stayed_the_same_stops_and_keeps_its_disk() {
+    for (seed, nodes) in [(0, 3), (1, 5)] {
+        let project = Project::save(seed, nodes, &SIZES);
+        let (monday, last) = (snapshot_at_once(&project.studio), nodes - 1);
+        (0..200).for_each(|number| project.write(number % nodes, &format!("tuesday {number}"), 100));
+        let studio = &project.studio;
+        (0..nodes).for_each(|index| studio.lose_power(index));
+        (0..last).for_each(|index| studio.computers[index].disk().restore(&monday[index]));
+        (0..last).for_each(|index| start(studio, index));
+        (0..last).for_each(|index| drop(studio.node(index)));
+        project.write(0, "friday", 100);
+        start(studio, last);
+        assert_eq!(halted(studio), [last], "in seed {seed}");
+        assert_keeps_metadata(studio, last);
     }
 }
 

@@ -1,23 +1,19 @@
 //! Shards go on from copies of different ages, or from none. Every file that any of them has must stay within reach.
 
 use std::collections::{BTreeMap, BTreeSet};
-use std::num::NonZeroU64;
 use std::ops::Range;
 
-use larkfs_base::{Ino, KIB, MIB, ShardId};
+use larkfs_base::{Ino, KIB, ShardId};
 use larkfs_fs::{Access, Client, Kind, NewInode, Place as WritePlace};
-use larkfs_map::Petition;
 use larkfs_node::Verdict;
 use larkfs_operator::{Condition, Place};
 use larkfs_world::DiskImage;
 
-use crate::cleaning::used_bytes;
 use crate::lost_data::Project;
 use crate::refounding::{
     accept_loss, ask, back_up_at_once, make_directory_apart, reimage, restore, snapshot_at_once, start,
     supervise,
 };
-use crate::retiring::petition;
 use crate::shorthand::Shorthand;
 use crate::studio::{Studio, contents, empty_file, seconds};
 
@@ -271,7 +267,8 @@ fn what_lay_below_a_lost_shard_stays_within_reach_and_the_rest_returns_with_its_
         let disks = snapshot_at_once(studio);
         reimage(studio, &machines);
         let asked = (0..12).find(|index| !machines.contains(index)).unwrap();
-        assert!(accept_loss(&project, asked, &[]).shards_missing > 0);
+        let refounding = accept_loss(&project, asked, &[]);
+        assert_eq!((refounding.shards_missing > 0, refounding.root_missing), (true, loses_root));
         studio.wait_until_ok(0, seconds(120.0));
 
         let (paths, map) = (tree(studio), studio.map(0));
@@ -317,14 +314,13 @@ fn what_lay_below_a_lost_shard_stays_within_reach_and_the_rest_returns_with_its_
 
 /// Small files are packed together, and half of the machines come back from before that. So the new stripe is whole in no
 /// backup, and about one file in eleven has had all its first copies on the other half.
-fn restore_half_from_before_a_packing(before_the_other_half: impl Fn(&Studio)) -> Studio {
+fn restore_half_from_before_a_packing() -> Studio {
     let studio = Studio::up(2, 12);
     (0..120).for_each(|number| studio.save(number % 12, &format!("frame {number}"), 30 * KIB));
     studio.run_for(seconds(3.0));
     let earlier = back_up_at_once(&studio);
     assert!(studio.run_until(seconds(60.0), || studio.count("cleaner_segments_deleted") >= 120));
     studio.run_for(seconds(3.0));
-    before_the_other_half(&studio);
     let (mut backups, kept) = (back_up_at_once(&studio), machines_of(&studio, Ino::ROOT.shard()));
     (0..12).filter(|it| !kept.contains(it)).take(6).for_each(|index| backups[index] = earlier[index].clone());
     restore(&studio, &backups, &Vec::from_iter(0..12));
@@ -333,97 +329,9 @@ fn restore_half_from_before_a_packing(before_the_other_half: impl Fn(&Studio)) -
     studio
 }
 
-/// That ends the remnants, as later moves would.
-pub fn fill_the_disks_for_a_while(studio: &Studio) {
-    studio.computers.iter().for_each(|it| it.disk().set_capacity(it.disk().used_bytes()));
-    studio.run_for(seconds(15.0));
-    studio.computers.iter().for_each(|it| it.disk().set_capacity(1 << 40));
-    studio.run_for(seconds(15.0));
-}
-
-fn restart_and_sweep(studio: &Studio) {
-    (0..12).for_each(|index| studio.lose_power(index));
-    (0..12).for_each(|index| start(studio, index));
-    supervise(studio, 60.0);
-}
-
-#[test]
-fn files_that_moved_during_the_backups_come_back_from_their_remnants() {
-    let studio = restore_half_from_before_a_packing(|_| {});
-    assert_eq!(studio.status(0).health, Verdict::Ok);
-    (0..120).for_each(|number| studio.assert_holds(0, &format!("frame {number}"), 30 * KIB));
-}
-
-#[test]
-fn and_so_they_do_if_nodes_restart_before_they_are_copied() {
-    let restart_in_turn = |studio: &Studio| {
-        for index in 0..12 {
-            studio.stop(index);
-            start(studio, index);
-            supervise(studio, 5.0);
-        }
-        supervise(studio, 30.0);
-    };
-    for restart in [restart_and_sweep, restart_in_turn] {
-        let studio = restore_half_from_before_a_packing(restart);
-        assert_eq!(studio.status(0).health, Verdict::Ok);
-        (0..120).for_each(|number| studio.assert_holds(0, &format!("frame {number}"), 30 * KIB));
-    }
-}
-
-/// The council keeps its majority, so nothing restarts the nodes that have the remnants.
-#[test]
-fn and_so_they_do_from_machines_that_have_run_on() {
-    let studio = &Studio::up(2, 12);
-    (0..120).for_each(|number| studio.save(number % 12, &format!("frame {number}"), 30 * KIB));
-    studio.run_for(seconds(3.0));
-    let earlier = back_up_at_once(studio);
-    assert!(studio.run_until(seconds(60.0), || studio.count("cleaner_segments_deleted") >= 120));
-    let kept = [studio.seats(0), machines_of(studio, Ino::ROOT.shard())].concat();
-    restore(studio, &earlier, &Vec::from_iter((0..12).filter(|it| !kept.contains(it)).take(4)));
-    studio.wait_until_ok(0, seconds(60.0));
-    (0..120).for_each(|number| studio.assert_holds(0, &format!("frame {number}"), 30 * KIB));
-}
-
-/// A copy then waits for longer than the sweep takes to come to what the stores have taken back.
-#[test]
-fn even_if_the_rate_of_upkeep_is_limited() {
-    let mut studio = Studio::empty(2);
-    studio.background_rate = NonZeroU64::new(1024 * KIB as u64);
-    (0..12).for_each(|_| drop(studio.add()));
-    studio.wait_until_ok(0, seconds(60.0));
-    let project = Project { studio, files: Vec::new() };
-    let studio = &project.studio;
-    (0..120).for_each(|number| studio.save(number % 12, &format!("frame {number}"), 200 * KIB));
-    studio.run_for(seconds(3.0));
-    let earlier = back_up_at_once(studio);
-    assert!(studio.run_until(seconds(120.0), || studio.count("cleaner_segments_deleted") >= 110));
-    let kept = [studio.seats(0), machines_of(studio, Ino::ROOT.shard())].concat();
-    for index in (0..12).filter(|it| !kept.contains(it)).take(4) {
-        studio.lose_power(index);
-        studio.computers[index].disk().restore(&earlier[index]);
-        start(studio, index);
-    }
-    let records = || studio.running().map(|node| node.view().report().verification);
-    assert!(studio.run_until(seconds(60.0), || records().any(|it| it.lost > 0)));
-    project.accept_loss(Vec::new());
-    assert!(
-        records().all(|it| it.lost + it.accepted == 0),
-        "the command would name files that are coming back"
-    );
-    (0..120).for_each(|number| studio.assert_holds(0, &format!("frame {number}"), 200 * KIB));
-}
-
-#[larkfs_bugs::open(L18, "whole in no backup")]
-#[test]
-fn and_so_they_do_if_the_round_outlasts_those() {
-    let studio = restore_half_from_before_a_packing(fill_the_disks_for_a_while);
-    assert!(studio.status(0).health != Verdict::Lost, "some files are whole in no backup");
-}
-
 #[test]
 fn files_that_moved_during_the_backups_come_back_from_their_old_segments_or_are_reported() {
-    let studio = &restore_half_from_before_a_packing(fill_the_disks_for_a_while);
+    let studio = &restore_half_from_before_a_packing();
     assert_eq!(studio.status(0).health, Verdict::Lost);
     assert_eq!(studio.count("cleaner_fragments_swept"), 0);
 
@@ -436,39 +344,6 @@ fn files_that_moved_during_the_backups_come_back_from_their_old_segments_or_are_
     for name in (0..120).map(|number| format!("frame {number}")).filter(|it| !lost.contains(it.as_bytes())) {
         studio.assert_holds(0, &name, 30 * KIB);
     }
-}
-
-/// Such a file may be kept for years, and every power cut brings back the remnants.
-#[test]
-fn remnants_are_swept_though_their_shard_has_a_file_whose_loss_was_accepted() {
-    let project =
-        Project { studio: restore_half_from_before_a_packing(fill_the_disks_for_a_while), files: Vec::new() };
-    let studio = &project.studio;
-    assert_eq!(studio.status(0).health, Verdict::Lost);
-    project.accept_loss(Vec::new());
-    (0..120).for_each(|number| studio.save(number % 12, &format!("later {number}"), 30 * KIB));
-    studio.run_for(seconds(60.0));
-    let before = used_bytes(studio);
-    restart_and_sweep(studio);
-    assert!(used_bytes(studio) <= before, "{} bytes, and {before} before", used_bytes(studio));
-    (0..120).for_each(|number| studio.assert_holds(0, &format!("later {number}"), 30 * KIB));
-}
-
-/// The sweep that follows the restart is told to keep them, and its next full round is hours away.
-#[test]
-fn and_so_they_are_if_the_loss_is_accepted_only_after_the_restart() {
-    let project =
-        Project { studio: restore_half_from_before_a_packing(fill_the_disks_for_a_while), files: Vec::new() };
-    let studio = &project.studio;
-    (0..120).for_each(|number| studio.save(number % 12, &format!("later {number}"), 30 * KIB));
-    studio.run_for(seconds(60.0));
-    let before = used_bytes(studio);
-    restart_and_sweep(studio);
-    assert!(studio.status(0).health == Verdict::Lost && used_bytes(studio) > before + MIB);
-    project.accept_loss(Vec::new());
-    studio.run_for(seconds(60.0));
-    assert!(used_bytes(studio) <= before, "{} bytes, and {before} before", used_bytes(studio));
-    (0..120).for_each(|number| studio.assert_holds(0, &format!("later {number}"), 30 * KIB));
 }
 
 /// Scraps keep coming, so the cleaner packs the same bytes again and again. Only their first place is in all the backups.
@@ -590,26 +465,8 @@ pub fn is_loss_final(studio: &Studio) -> bool {
 
 #[test]
 fn but_files_that_no_machine_has_are_named_at_once() {
-    let studio = &restore_half_from_before_a_packing(fill_the_disks_for_a_while);
+    let studio = &restore_half_from_before_a_packing();
     assert!(studio.status(0).health == Verdict::Lost && is_loss_final(studio));
-}
-
-/// The heirs are copied before they are handed their fragments, and the drained machines afterwards.
-#[test]
-fn and_so_does_one_whose_fragments_are_handed_to_other_machines() {
-    let studio = &Studio::up(5, 17);
-    (0..20).for_each(|number| studio.save(number % 17, &format!("shot {number}"), MIB));
-    studio.run_for(seconds(30.0));
-    let earlier = snapshot_at_once(studio);
-    for node in (12..17).map(|index| studio.id(index)) {
-        petition(studio, 0, Petition::Drain { node, draining: true }).unwrap();
-    }
-    studio.run_for(seconds(60.0));
-    assert!((12..17).all(|index| studio.node(index).view().report().space.used_bytes == 0));
-    restore(studio, &[&earlier[..12], &snapshot_at_once(studio)[12..]].concat(), &Vec::from_iter(0..17));
-    ask(studio, 0, &[], true).unwrap();
-    supervise(studio, 60.0);
-    (0..20).for_each(|number| studio.assert_holds(0, &format!("shot {number}"), MIB));
 }
 
 /// Three machines start twice from the same disks, and both times the other two are off. The first time that is a power

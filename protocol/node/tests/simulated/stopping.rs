@@ -70,3 +70,14 @@ fn a_stop_of_all_nodes_outlives_the_node_that_was_asked() {
     studio.kill(1);
     assert_all_stop_and_keep_the_scene(&studio);
 }
+
+#[test]
+fn a_stop_waits_for_a_link_on_which_no_save_ends_in_twenty_seconds() {
+    let studio = studio_with_slow_writer();
+    studio.computers[6].set_link_rate(Some(700_000));
+    let node = studio.node(6);
+    let saved = studio.computers[6].spawn(async move { node.save_all().await });
+    assert!(studio.run_until(seconds(700.0), || saved.is_ready()));
+    assert_eq!(saved.take(), Some(true));
+    studio.assert_holds(0, "scene", UNSAVED_BYTES);
+}

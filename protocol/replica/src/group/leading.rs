@@ -374,13 +374,25 @@ impl Replica {
         }
     }
 
+    /// Whether the voters that are up, and that can follow the log, are no majority.
+    fn needs_snapshot_to_commit(&self) -> bool {
+        let log = self.log.borrow();
+        let can_follow = |voter| {
+            voter == self.node.me || self.node.is_live(voter) && self.matched(voter) >= log.head.base.index
+        };
+        // At first, nobody has said what it has.
+        self.leading.as_ref().is_some_and(|leading| self.now() - leading.since >= BEAT * SILENT_BEATS)
+            && !log.head.members.has_majority(can_follow)
+    }
+
     /// Returns false if one is under way, or has only just ended.
     fn send_snapshot(&mut self, to: ReplicaId) -> bool {
         let (node, group, term, now) = (self.node.clone(), self.group, self.raft.term, self.now());
         let is_free = |follower: &&mut Follower| follower.snapshot.is_none() && now >= follower.next_snapshot;
+        let is_vital = self.needs_snapshot_to_commit();
         let Some(follower) = self.follower(to).filter(is_free) else { return false };
         follower.snapshot = Some(node.host().clone().spawn_scoped(async move {
-            let outcome = snapshot::send(&node, group, term, to).await;
+            let outcome = snapshot::send(&node, group, term, to, is_vital).await;
             node.agenda.push(group, Input::SnapshotSent { term, to, outcome });
         }));
         if let Some(progress) = self.raft.mut_prs().get_mut(raft_id(to)) {

@@ -100,7 +100,7 @@ impl Store {
         self.checkpoints.begun.set(number);
         self.stamps.take_unsaved();
         self.usage.saving_bytes.set(self.unsaved_bytes());
-        let summary = Summary { cut: self.wal.cut(), seen: self.stamps.all() };
+        let summary = Summary { cut: self.wal.cut(), seen: self.stamps.all(), lead: self.wal.lead.get() };
         let changes = |(&group, log): (_, &super::SharedLog)| Some((group, log.borrow_mut().take_changes()?));
         let logs = self.logs.borrow().iter().filter_map(changes).collect();
         let (writes, dead_tables) = self.tables.freeze();

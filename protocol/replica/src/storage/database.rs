@@ -8,7 +8,8 @@ use std::ops::{Bound, Deref};
 use std::sync::atomic::{AtomicU64, Ordering};
 use std::sync::{Arc, Mutex, PoisonError};
 
-use larkfs_base::{MIB, ReplicaId, ShardId, codec};
+use larkfs_base::codec::{self, Since};
+use larkfs_base::{MIB, ReplicaId, ShardId};
 use larkfs_host::disk::File;
 use redb::{ReadableDatabase, ReadableTable, TableDefinition, TableError, TableHandle};
 use serde::{Deserialize, Serialize};
@@ -66,6 +67,9 @@ pub struct CopiedUpTo(Option<(TableId, Vec<u8>)>);
 pub struct Summary {
     pub cut: Cut,
     pub seen: Vec<(ReplicaId, Stamp)>,
+    /// See [`Record::Lead`](super::log::Record::Lead).
+    #[serde(with = "Since::<6>")]
+    pub lead: u64,
 }
 
 pub struct Checkpoint {

@@ -59,6 +59,8 @@ impl Entry {
 pub enum Record {
     Group(RaftGroup, Step),
     Seen(Vec<(ReplicaId, Stamp)>),
+    /// From this frame on, the disk's stamps are so far ahead of its frames' numbers.
+    Lead(u64),
 }
 
 #[derive(Debug, Serialize, Deserialize)]

@@ -140,7 +140,7 @@ fn create(disk: &dyn Disk) -> Result<(), OpenError> {
         file.sync()?;
     }
     claim(disk)?;
-    let summary = Summary { cut: Cut { second_file: false, frame: 1 }, seen: Vec::new() };
+    let summary = Summary { cut: Cut { second_file: false, frame: 1 }, seen: Vec::new(), lead: 0 };
     let empty = Checkpoint { summary, logs: Vec::new(), writes: Vec::new(), dead_tables: Vec::new() };
     create_unnamed_database(disk)?.save(&empty)?;
     Ok(name_database(disk)?)

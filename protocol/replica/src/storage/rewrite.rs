@@ -88,11 +88,16 @@ impl OldStorage {
             match record {
                 Record::Group(group, step) => logs.entry(group).or_default().take(step)?,
                 Record::Seen(seen) => seen.into_iter().for_each(|(of, stamp)| stamps.observe(of, stamp)),
+                Record::Lead(_) => return Err(Malformed("log of an older release").into()),
             }
         }
         // Like any checkpoint, the copy makes all of the write-ahead log dead.
         let cut = Cut { second_file: !tail.next.second_file, ..tail.next };
-        Ok(Some(OldStorage { view: checkpoint.view, summary: Summary { cut, seen: stamps.all() }, logs }))
+        Ok(Some(OldStorage {
+            view: checkpoint.view,
+            summary: Summary { cut, seen: stamps.all(), lead: 0 },
+            logs,
+        }))
     }
 
     /// Shows `rewriter` every row and every entry, and writes nothing.

@@ -114,3 +114,15 @@ fn compaction_waits_while_other_programs_leave_the_disk_no_room_for_the_copy() {
     cluster.write(SHARD, batch("later", "2"));
     cluster.wait(ms(60_000), || cluster.count(0, "replica_compactions") > 0);
 }
+
+/// Found by the simulator. The old table could go only by a change of members, which needed that very replica.
+#[test]
+fn a_replica_that_its_group_cannot_commit_without_takes_a_snapshot_beyond_its_capacity() {
+    for rows in [ROWS, 3 * ROWS] {
+        let (cluster, ..) = fall_behind(3, rows);
+        cluster.computers[1].lose_power();
+        cluster.world.run_for(ms(30_000));
+        cluster.write(SHARD, batch("later", "2"));
+        assert!(cluster.count(LAGGARD, "replica_snapshots_installed") > 0);
+    }
+}

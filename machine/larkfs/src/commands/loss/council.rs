@@ -59,6 +59,11 @@ pub fn describe(refounding: &Refounding, is_done: bool) -> String {
              What lay below their directories goes to lost+found\n"
         );
     }
+    if refounding.root_missing {
+        text += "the root directory is in one of those, so its list of names is lost. A directory whose own shard is left gets \
+                 its name back. Any other name in / is gone with all that only those shards had below it, and cannot be \
+                 listed here: compare / with a backup\n";
+    }
     let lists = [
         (
             &refounding.nodes_forked,
