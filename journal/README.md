@@ -31,6 +31,7 @@ Each entry records a design decision: the problem, the options with their number
 - [sick-machines.md](sick-machines.md): Each node tests its own link and disk. One that fails is quarantined, and is then treated as dead.
 - [quiet-host-stalls.md](quiet-host-stalls.md): Real processes were held to the limit of 5 s, with one miss. At 1,000 nodes the first test of links quarantined healthy nodes.
 - [starved-or-sick.md](starved-or-sick.md): Links are now tested by what the kernels acknowledge, so that a busy machine is not taken for a sick one.
+- [who-is-busy.md](who-is-busy.md): The mount counts calls by user and directory, and each node keeps its own last three minutes for the dashboard.
 - [doctor.md](doctor.md): `larkfs doctor` shares the node's own checks, and tests the network from the node's own port, whether or not the node runs.
 - [roles.md](roles.md): A cache is a node that the council keeps drained. Stores that were shut down are rebuilt only with room to spare.
 - [turns.md](turns.md): The council commits which stores may stop, so that two who ask at once never both get a yes that only one can have.

@@ -44,7 +44,7 @@ pub enum Command {
     },
     /// List the nodes, with their state, space and duties.
     Nodes(Via),
-    /// Show live rates, waits and cache hits, and the busiest nodes and files.
+    /// Show live rates, waits and cache hits, and the busiest nodes, users, directories and files.
     Top {
         /// Stop after this many reports, two seconds apart.
         #[arg(long)]

@@ -1,6 +1,6 @@
 //! `--http`: metrics and a dashboard, read-only, for anybody who can reach the port.
 //!
-//! It shows no file names. However many browsers look, the cluster is surveyed at most once a second,
+//! It shows no file names, and directories' only if it is told to. However many browsers look, the cluster is surveyed at most once a second,
 //! and not at all when none does.
 
 mod metrics;
@@ -14,14 +14,18 @@ use std::time::{Duration, Instant};
 
 use larkfs_host::Readings;
 use larkfs_node::Status;
-use larkfs_operator::{Activity, NodeSummary, Survey};
+use larkfs_operator::{Activity, NodeSummary, Recent, Survey};
+
 use serde_json::{Value, json};
+
+use crate::units;
 
 /// When one more comes the oldest is dropped, so idle connections cannot keep a scraper out.
 const CONNECTIONS_MAX: usize = 16;
 const REQUEST_BYTES_MAX: usize = 8 << 10;
 const REQUEST_TIME_MAX: Duration = Duration::from_secs(2);
 const SURVEY_AGE_MAX: Duration = Duration::from_secs(1);
+const RECENT_AGE_MAX: Duration = Duration::from_secs(5);
 const DASHBOARD: &str = include_str!("http/dashboard.html");
 const POLICY: &str =
     "default-src 'none'; connect-src 'self'; script-src 'unsafe-inline'; style-src 'unsafe-inline'";
@@ -31,11 +35,14 @@ pub trait Source: Send + Sync + 'static {
     fn readings(&self) -> Readings;
     fn status(&self) -> Option<Status>;
     fn survey(&self) -> Option<Survey>;
+    fn recent(&self) -> Option<Recent>;
 }
 
 struct Server<S> {
     source: S,
+    shows_paths: bool,
     latest: Mutex<Option<Snapshot>>,
+    recent: Mutex<Option<(Instant, String)>>,
 }
 
 struct Snapshot {
@@ -44,9 +51,9 @@ struct Snapshot {
     json: String,
 }
 
-pub fn serve(listener: TcpListener, source: impl Source) -> io::Result<()> {
+pub fn serve(listener: TcpListener, source: impl Source, shows_paths: bool) -> io::Result<()> {
     tracing::info!("the dashboard is at http://{}/", listener.local_addr()?);
-    let server = Arc::new(Server { source, latest: Mutex::default() });
+    let server = Arc::new(Server { source, shows_paths, latest: Mutex::default(), recent: Mutex::default() });
     thread::Builder::new().name("http".into()).spawn(move || server.accept(listener)).map(drop)
 }
 
@@ -80,12 +87,8 @@ impl<S: Source> Server<S> {
                 "text/plain; version=0.0.4",
                 metrics::render(&self.source.readings(), self.source.status().as_ref()),
             ),
-            ("GET", "/cluster.json") => match self.cluster() {
-                Some(json) => ("200 OK", "application/json", json),
-                None => {
-                    ("503 Service Unavailable", "text/plain", "the node is waiting for its cluster\n".into())
-                }
-            },
+            ("GET", "/cluster.json") => json_or_apology(self.cluster()),
+            ("GET", "/recent.json") => json_or_apology(self.recent()),
             ("GET", _) => ("404 Not Found", "text/plain", "try / or /metrics\n".into()),
             _ => ("405 Method Not Allowed", "text/plain", "read-only\n".into()),
         };
@@ -104,7 +107,9 @@ impl<S: Source> Server<S> {
         let mut latest = self.latest.lock().unwrap_or_else(PoisonError::into_inner);
         if latest.as_ref().is_none_or(|snapshot| snapshot.taken.elapsed() > SURVEY_AGE_MAX) {
             let (status, survey) = (self.source.status()?, self.source.survey()?);
-            let activity = latest.as_ref().map(|earlier| Activity::between(&earlier.survey, &survey));
+            // Rates since a look of long ago would be a false point on the graphs.
+            let earlier = latest.as_ref().filter(|earlier| earlier.taken.elapsed() < RECENT_AGE_MAX);
+            let activity = earlier.map(|earlier| self.publish(Activity::between(&earlier.survey, &survey)));
             let nodes: Vec<_> = survey.nodes.iter().map(tile).collect();
             let json =
                 json!({ "at": survey.at_seconds, "status": status, "activity": activity, "nodes": nodes })
@@ -113,13 +118,44 @@ impl<S: Source> Server<S> {
         }
         latest.as_ref().map(|snapshot| snapshot.json.clone())
     }
+
+    fn recent(&self) -> Option<String> {
+        let mut recent = self.recent.lock().unwrap_or_else(PoisonError::into_inner);
+        if recent.as_ref().is_none_or(|(taken, _)| taken.elapsed() > RECENT_AGE_MAX) {
+            let activities = self.source.recent()?.activities(&self.source.survey()?).into_iter();
+            let samples =
+                activities.map(|(at, activity)| json!({ "at": at, "activity": self.publish(activity) }));
+            *recent = Some((Instant::now(), Value::from_iter(samples).to_string()));
+        }
+        recent.as_ref().map(|(_, json)| json.clone())
+    }
+
+    /// Without what strangers may not see, and with the users' names.
+    fn publish(&self, mut activity: Activity) -> Value {
+        activity.busiest_files.clear();
+        for directory in activity.busiest_directories.iter_mut().filter(|_| !self.shows_paths) {
+            directory.path = format!("inode {}", directory.ino);
+        }
+        let mut published = json!(activity);
+        for (rank, user) in activity.busiest_users.iter().enumerate() {
+            published["busiest_users"][rank]["name"] = units::user(user.uid).into();
+        }
+        published
+    }
+}
+
+fn json_or_apology(json: Option<String>) -> (&'static str, &'static str, String) {
+    match json {
+        Some(json) => ("200 OK", "application/json", json),
+        None => ("503 Service Unavailable", "text/plain", "the node is waiting for its cluster\n".into()),
+    }
 }
 
 /// What the dashboard's map shows of a node.
 fn tile(node: &NodeSummary) -> Value {
     let fill = node.vitals.as_ref().map(|it| it.used_bytes as f64 / it.capacity_bytes.max(1) as f64);
-    let NodeSummary { id, name, zone, state, in_council, .. } = node;
-    json!({ "id": id, "name": name, "zone": zone, "state": state, "council": in_council, "fill": fill })
+    let NodeSummary { id, name, zone, role, state, in_council, .. } = node;
+    json!({ "id": id, "name": name, "zone": zone, "role": role, "state": state, "council": in_council, "fill": fill })
 }
 
 /// The method and the target.

@@ -83,7 +83,7 @@ pub fn run(options: NodeOptions) -> Result<()> {
     })?;
     start(&baton, config, post.clone());
     follow_seeds_until_joined(&baton, &options)?;
-    http.map(|listener| http::serve(listener, baton.clone())).transpose()?;
+    http.map(|listener| http::serve(listener, baton.clone(), options.http_paths)).transpose()?;
 
     let (mut mount, mut is_serving) = (None, false);
     let history_server = Server::new(&baton, |parts| Some(parts.node.get()?.history().clone()));
@@ -222,6 +222,7 @@ fn start(baton: &Baton<Rc<Parts>>, config: Config, post: Post) {
             };
             let started = started.map(|node| {
                 parts.rpc.host().spawn(node.clone().keep_chronicle());
+                parts.rpc.host().spawn(node.operator().clone().keep_recent_vitals());
                 parts.node.get_or_init(|| node);
             });
             post.send(News::Started(started.map_err(anyhow::Error::msg)));

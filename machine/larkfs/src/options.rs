@@ -68,6 +68,11 @@ pub struct NodeOptions {
     /// Serve a read-only dashboard at / and Prometheus metrics at /metrics, to anybody.
     #[arg(long, env = "LARKFS_HTTP", value_name = "IP:PORT")]
     pub http: Option<SocketAddr>,
+    // The dashboard then says in which directories the load is. It is off because anybody who can reach the port would see
+    // those paths, whatever their permissions. Turn it on if only administrators can. See journal/who-is-busy.md.
+    /// Show the paths of the busiest directories on the dashboard, and not only their inode numbers.
+    #[arg(long, env = "LARKFS_HTTP_PATHS")]
+    pub http_paths: bool,
     /// What people call this node [default: the host's name]
     #[arg(long, env = "LARKFS_NAME")]
     pub name: Option<String>,

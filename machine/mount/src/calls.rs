@@ -14,7 +14,7 @@ use std::sync::Once;
 use futures::FutureExt;
 use futures::future::LocalBoxFuture;
 use larkfs_history::Browser;
-use larkfs_vfs::{ErrandId, Origin, Vfs};
+use larkfs_vfs::{ErrandId, Load, Origin, Vfs};
 use rustix::io::Errno;
 
 use crate::errno::Result;
@@ -58,6 +58,10 @@ impl Calls {
         let errand =
             self.errands.errand_of(thread).or(self.link.is_keepers(thread).then_some(ErrandId::OTHER));
         let origin = Origin { uid, gid, thread, errand };
+        // The kernel sends these by itself, and they name no user.
+        if !matches!(opcode, op::RELEASE | op::RELEASEDIR) && !request.is_write_back() {
+            self.vfs.count(origin, request.vnode(), Load { calls: 1, ..Load::default() });
+        }
         match opcode {
             op::LOOKUP | op::OPEN | op::CREATE | op::OPENDIR
                 if thread == 0 && !self.serves_unseen_callers =>

@@ -123,6 +123,10 @@ impl Client {
         self.parts.traffic.busiest_files(limit)
     }
 
+    pub fn traffic(&self) -> &Traffic {
+        &self.parts.traffic
+    }
+
     /// As much of the end of a path to `ino` as this node happens to remember. Slow.
     pub fn remembered_path(&self, mut ino: Ino) -> Option<PathBuf> {
         let mut names = Vec::new();

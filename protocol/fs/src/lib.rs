@@ -7,7 +7,7 @@
 //!
 //! | Part | What it does |
 //! |---|---|
-//! | `traffic` | Counts the bytes read and written, by file. |
+//! | `traffic` | Counts bytes by file, and calls by user and directory. |
 //! | `notes` | Writes down what must outlive a crash. |
 //! | `files` | Records what is open: handles, buffered writes, writers' tokens and the locks that are held. |
 //! | `session` | Calls managers, caches their answers under tokens, and keeps the kernel's caches coherent. |
@@ -45,4 +45,5 @@ pub use larkfs_meta::{
 pub use notes::Note;
 pub use reader::PinnedPages;
 pub use session::MOVES_ANNOUNCED_FOR;
+pub use traffic::{Load, Traffic};
 pub use types::{Access, Allocate, DirEntry, Handle, Place, Saving, Seek, Usage};

@@ -1,9 +1,11 @@
 //! What happened between two surveys, as rates.
 
+use std::cmp::Reverse;
 use std::collections::BTreeMap;
 use std::path::PathBuf;
 
 use larkfs_base::NodeId;
+use larkfs_fs::Load;
 use larkfs_host::Histogram;
 use serde::Serialize;
 
@@ -14,6 +16,7 @@ const BUSIEST_MAX: usize = 10;
 /// Rates are for the whole cluster, in bytes a second unless named otherwise.
 #[derive(Debug, Clone, Default, Serialize)]
 pub struct Activity {
+    pub calls_per_second: f64,
     pub read: f64,
     pub written: f64,
     pub saves_per_second: f64,
@@ -35,14 +38,47 @@ pub struct Activity {
     pub repair_seconds_left: Option<f64>,
     pub busiest_nodes: Vec<BusyNode>,
     pub busiest_files: Vec<BusyFile>,
+    pub busiest_users: Vec<BusyUser>,
+    pub busiest_directories: Vec<BusyDirectory>,
+    /// Of the disks of the stores that answered, parity included. These two are not rates.
+    pub used_bytes: u64,
+    pub capacity_bytes: u64,
 }
 
 #[derive(Debug, Clone, Serialize)]
 pub struct BusyNode {
     pub id: NodeId,
     pub name: String,
+    pub calls_per_second: f64,
     pub read: f64,
     pub written: f64,
+}
+
+/// What one user or directory adds to the load, by the second. Each node tells only of its busiest few.
+#[derive(Debug, Clone, Default, Serialize)]
+pub struct Share {
+    #[serde(flatten)]
+    pub load: Load,
+    pub nodes: usize,
+    /// The name of the one that adds most.
+    pub busiest_node: String,
+}
+
+#[derive(Debug, Clone, Serialize)]
+pub struct BusyUser {
+    pub uid: u32,
+    #[serde(flatten)]
+    pub share: Share,
+}
+
+#[derive(Debug, Clone, Serialize)]
+pub struct BusyDirectory {
+    /// As `stat` gives it.
+    pub ino: u64,
+    /// From the root of the mount. Only what is directly in the directory counts.
+    pub path: String,
+    #[serde(flatten)]
+    pub share: Share,
 }
 
 /// A node, with its earlier and later vitals.
@@ -71,7 +107,11 @@ impl Activity {
             (rate(|it| it.hit_bytes), rate(|it| it.miss_bytes), rate(|it| it.fragments_restored));
         let fragments_missing =
             later.nodes.iter().flat_map(|node| &node.vitals).map(|it| it.fragments_missing).sum();
+        let stores = || later.nodes.iter().filter(|node| !node.draining).flat_map(|node| &node.vitals);
+        let users = busiest(later, |it| it.busy_users.iter().map(|&(uid, load)| (uid, (), load)).collect());
+        let directories = busiest(later, |it| it.busy_directories.clone());
         Activity {
+            calls_per_second: rate(|it| it.calls),
             read: rate(|it| it.read_bytes),
             written: rate(|it| it.written_bytes),
             saves_per_second: saves.values().sum::<u64>() as f64 / seconds,
@@ -89,6 +129,12 @@ impl Activity {
             repair_seconds_left: repair_seconds_left(&pairs, seconds),
             busiest_nodes: busiest_nodes(&pairs, seconds),
             busiest_files: busiest_files(later),
+            busiest_users: users.map(|(uid, (), share)| BusyUser { uid, share }).collect(),
+            busiest_directories: directories
+                .map(|(ino, path, share)| BusyDirectory { ino, path, share })
+                .collect(),
+            used_bytes: stores().map(|it| it.used_bytes).fold(0, u64::saturating_add),
+            capacity_bytes: stores().map(|it| it.capacity_bytes).fold(0, u64::saturating_add),
         }
     }
 }
@@ -120,17 +166,43 @@ fn saves_between(pairs: &[Pair]) -> BTreeMap<usize, u64> {
 }
 
 fn busiest_nodes(pairs: &[Pair], seconds: f64) -> Vec<BusyNode> {
-    let describe = |pair @ (node, ..): &Pair| BusyNode {
+    let load = |pair: &Pair| Load {
+        calls: rise(pair, |it| it.calls) as u64,
+        read_bytes: rise(pair, |it| it.read_bytes) as u64,
+        written_bytes: rise(pair, |it| it.written_bytes) as u64,
+    };
+    let mut nodes =
+        Vec::from_iter(pairs.iter().map(|pair| (pair.0, load(pair))).filter(|it| it.1.weight() > 0));
+    nodes.sort_by_key(|(_, load)| Reverse(load.weight()));
+    let describe = |(node, load): (&NodeSummary, Load)| BusyNode {
         id: node.id,
         name: node.name.clone(),
-        read: rise(pair, |it| it.read_bytes) / seconds,
-        written: rise(pair, |it| it.written_bytes) / seconds,
+        calls_per_second: load.calls as f64 / seconds,
+        read: load.read_bytes as f64 / seconds,
+        written: load.written_bytes as f64 / seconds,
     };
-    let mut nodes: Vec<_> =
-        pairs.iter().map(describe).filter(|node| node.read + node.written > 0.0).collect();
-    nodes.sort_by(|a, b| (b.read + b.written).total_cmp(&(a.read + a.written)));
-    nodes.truncate(BUSIEST_MAX);
-    nodes
+    nodes.into_iter().take(BUSIEST_MAX).map(describe).collect()
+}
+
+/// Adds up by key what the nodes have told of. A key keeps the label that its busiest node gives it.
+fn busiest<K: Ord, L, F: Fn(&Vitals) -> Vec<(K, L, Load)>>(
+    survey: &Survey,
+    told: F,
+) -> impl Iterator<Item = (K, L, Share)> + use<K, L, F> {
+    let of_node = |node: &'_ NodeSummary| {
+        Vec::from_iter(node.vitals.iter().flat_map(&told).map(|it| (node.name.clone(), it)))
+    };
+    let mut parts = Vec::from_iter(survey.nodes.iter().flat_map(of_node));
+    parts.sort_by_key(|(_, (.., load))| Reverse(load.weight()));
+    let mut shares = BTreeMap::new();
+    for (busiest_node, (key, label, load)) in parts {
+        let (_, share) = shares.entry(key).or_insert((label, Share { busiest_node, ..Share::default() }));
+        share.load += load;
+        share.nodes += 1;
+    }
+    let mut shares = Vec::from_iter(shares.into_iter().map(|(key, (label, share))| (key, label, share)));
+    shares.sort_by_key(|(.., share)| Reverse(share.load.weight()));
+    shares.into_iter().take(BUSIEST_MAX)
 }
 
 fn percentile(buckets: &BTreeMap<usize, u64>, share: f64) -> Option<f64> {
@@ -154,7 +226,7 @@ fn busiest_files(survey: &Survey) -> Vec<BusyFile> {
         .into_iter()
         .map(|(ino, (path, bytes_per_second))| BusyFile { ino, path, bytes_per_second })
         .collect();
-    files.sort_by_key(|file| std::cmp::Reverse(file.bytes_per_second));
+    files.sort_by_key(|file| Reverse(file.bytes_per_second));
     files.truncate(BUSIEST_MAX);
     files
 }

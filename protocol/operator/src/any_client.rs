@@ -50,6 +50,10 @@ impl AnyClient {
         with!(self, |client| client.busiest_files(limit))
     }
 
+    pub(crate) fn traffic(&self) -> Option<&larkfs_fs::Traffic> {
+        if let AnyClient::New(client) = self { Some(client.traffic()) } else { None }
+    }
+
     pub(crate) fn remembered_path(&self, ino: Ino) -> Option<PathBuf> {
         with!(self, |client| client.remembered_path(ino))
     }

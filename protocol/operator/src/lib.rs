@@ -5,7 +5,7 @@
 //!
 //! | File | Mechanism |
 //! |---|---|
-//! | `survey`, `activity` | `nodes`, `top` and the dashboard |
+//! | `survey`, `activity`, `recent` | `nodes`, `top` and the dashboard |
 //! | `inspect` | reading a shard without tokens |
 //! | `check` | `fsck` |
 //! | `harmed` | the files that `fsck` and `accept-loss` must not miss |
@@ -23,6 +23,7 @@ mod harmed;
 mod inspect;
 mod locate;
 mod names;
+mod recent;
 mod stop;
 mod survey;
 mod turns;
@@ -43,12 +44,13 @@ use larkfs_meta::Refusal;
 use larkfs_store::Store;
 
 pub use accept::Acceptance;
-pub use activity::{Activity, BusyNode};
+pub use activity::{Activity, BusyDirectory, BusyNode, BusyUser, Share};
 pub use any_client::AnyClient;
 pub use check::{Checked, Condition, Finding, Place};
 pub use harmed::{Bookmarks, Harmed};
 pub use locate::{Cached, Location, Stripe};
 pub use names::{Mendings, Mismatch};
+pub use recent::Recent;
 pub use stop::Stopped;
 pub use survey::{BusyFile, NodeState, NodeSummary, Survey, Vitals};
 pub use turns::Waves;
@@ -81,6 +83,7 @@ pub struct Operator {
     store: Store,
     mendings: Rc<RefCell<Mendings>>,
     stopping: Rc<stop::Stopping>,
+    recent: Rc<RefCell<Vec<Vitals>>>,
 }
 
 impl Operator {
@@ -101,6 +104,7 @@ impl Operator {
             store: store.clone(),
             mendings: Rc::default(),
             stopping: Rc::default(),
+            recent: Rc::default(),
         };
         operator.serve_inspections();
         operator.serve_segment_tables();

@@ -9,6 +9,7 @@ use std::path::PathBuf;
 
 use larkfs_base::{Ino, NodeId};
 use larkfs_council::placement::without_duties;
+use larkfs_fs::Load;
 use larkfs_host::rpc::{Method, Request, Service};
 use larkfs_map::{LeaseState, Role, Standing};
 use serde::{Deserialize, Serialize};
@@ -18,6 +19,7 @@ use crate::{CALL_TIME_MAX, Operator};
 /// One writer's word is not enough: the trouble may be its own.
 const COMPLAINTS_FOR_SLOW: u32 = 2;
 const BUSY_FILES_PER_NODE_MAX: usize = 4;
+const BUSY_PLACES_PER_NODE_MAX: usize = 6;
 
 #[derive(Debug, Clone, Serialize, Deserialize)]
 pub struct Survey {
@@ -102,6 +104,7 @@ pub struct Vitals {
     /// In the shards that it manages.
     pub garbage_bytes: u64,
     /// By the node's users.
+    pub calls: u64,
     pub read_bytes: u64,
     pub written_bytes: u64,
     /// Of what its users read, how much was in its memory already when they asked.
@@ -115,6 +118,10 @@ pub struct Vitals {
     /// Waits in `fsync` and `close`, as in [`larkfs_host::Histogram::buckets`].
     pub save_buckets: Vec<u64>,
     pub busy_files: Vec<BusyFile>,
+    /// By the second, of the last moments.
+    pub busy_users: Vec<(u32, Load)>,
+    /// Likewise. Each has its inode number and its path.
+    pub busy_directories: Vec<(u64, String, Load)>,
     pub slow_peers: Vec<NodeId>,
 }
 
@@ -211,7 +218,7 @@ impl Operator {
             .serve(move |_, AskVitals { with_files }| std::future::ready(operator.vitals(with_files)));
     }
 
-    fn vitals(&self, with_files: bool) -> Vitals {
+    pub(crate) fn vitals(&self, with_files: bool) -> Vitals {
         let (readings, report) = (self.view.host().meters().read(), self.view.report());
         let meter = |name| readings.counters.get(name).or(readings.gauges.get(name)).copied().unwrap_or(0);
         let busiest = self.client.busiest_files(if with_files { BUSY_FILES_PER_NODE_MAX } else { 0 });
@@ -220,6 +227,8 @@ impl Operator {
             path: self.client.remembered_path(ino),
             bytes_per_second,
         };
+        let (traffic, limit) = (self.client.traffic(), if with_files { BUSY_PLACES_PER_NODE_MAX } else { 0 });
+        let directories = traffic.into_iter().flat_map(|traffic| traffic.busiest_directories(limit));
         Vitals {
             version: larkfs_base::Build::this().version.into(),
             capacity_bytes: report.space.capacity_bytes,
@@ -237,6 +246,7 @@ impl Operator {
             fragments_restored: meter("repair_fragments_restored"),
             cleaned_bytes: meter("log_copied_bytes"),
             garbage_bytes: report.garbage.bytes,
+            calls: meter("mount_calls"),
             read_bytes: meter("client_read_bytes"),
             written_bytes: meter("client_written_bytes"),
             hit_bytes: meter("cache_hit_bytes"),
@@ -252,6 +262,8 @@ impl Operator {
                 .unwrap_or_default(),
             slow_peers: self.log.slow_peers(),
             busy_files: busiest.into_iter().map(describe).collect(),
+            busy_users: traffic.map(|traffic| traffic.busiest_users(limit)).unwrap_or_default(),
+            busy_directories: directories.map(|(ino, path, load)| (ino.number(), path, load)).collect(),
         }
     }
 }

@@ -18,6 +18,7 @@
 //! | `loans`, `moves`, `renames`, `unlinks` | Timeouts of names; directories that move; races with other machines' changes of names. |
 //! | `rights`, `quotas` | On whose behalf a change is made; refusing more below a directory that is over its quota. |
 //! | `recalls`, `upkeep` | What happens when a token goes, and from time to time. |
+//! | `traffic` | Who is busy in which directory, for `larkfs top`. |
 //! | `names`, `attributes`, `listings`, `files` | The requests. |
 
 mod attributes;
@@ -48,6 +49,7 @@ mod restarts;
 mod rights;
 mod settling;
 mod slow_files;
+mod traffic;
 mod types;
 mod unlinks;
 mod upkeep;
@@ -59,7 +61,9 @@ pub use error::{Error, Result};
 pub use ids::{ErrandId, Fh, Vnode};
 pub use keeper::Keeper;
 pub use kernel::{Abilities, Finished, Kernel, KernelCopy, Protections, SystemCall};
-pub use larkfs_fs::{Attr, Caller, Capability, DirEntry, Kind, MappedIds, Name, Seek, Usage, XattrMode};
+pub use larkfs_fs::{
+    Attr, Caller, Capability, DirEntry, Kind, Load, MappedIds, Name, Seek, Usage, XattrMode,
+};
 pub use notes::{Note, NoteId};
 pub use types::{
     AccessMode, AttrChange, AttrReply, EntryReply, Lookup, NewNode, OpenFlags, OpenHandle, OpenReply, Origin,

@@ -5,11 +5,11 @@ use std::time::Duration;
 
 use anyhow::Result;
 use indicatif::HumanDuration;
-use larkfs_operator::{Activity, Survey};
+use larkfs_operator::{Activity, Share, Survey};
 
 use super::{Via, printable, table};
 use crate::control::Request;
-use crate::units::{counted, rate};
+use crate::units::{counted, rate, user};
 
 const INTERVAL: Duration = Duration::from_secs(2);
 const CLEAR_SCREEN: &str = "\x1b[H\x1b[2J";
@@ -37,6 +37,7 @@ fn describe(activity: &Activity) -> String {
     let hits = activity.hit_ratio.map_or("-".into(), |ratio| format!("{:.0}%", ratio * 100.0));
     let (p50, p99) = (wait(activity.save_p50_seconds), wait(activity.save_p99_seconds));
     let mut lines = vec![
+        format!("calls    {:.0} a second, beside those that the kernels answer", activity.calls_per_second),
         format!("read     {}, already in memory or read ahead: {hits}", rate(activity.read)),
         format!(
             "fetched  {} from holders, {} from peers' caches, {} from parity; disks read {}",
@@ -49,18 +50,38 @@ fn describe(activity: &Activity) -> String {
         format!("saves    {:.1} a second, p50 {p50}, p99 {p99}", activity.saves_per_second),
     ];
     lines.extend(upkeep(activity));
-    let nodes = activity
-        .busiest_nodes
-        .iter()
-        .map(|node| [node.id.to_string(), node.name.clone(), rate(node.read), rate(node.written)]);
+    let nodes = activity.busiest_nodes.iter().map(|node| {
+        let (name, calls) = (printable(node.name.as_ref()), format!("{:.0}", node.calls_per_second));
+        [calls, rate(node.read), rate(node.written), node.id.to_string(), name]
+    });
+    let users = activity.busiest_users.iter().map(|it| row(&it.share, &user(it.uid)));
+    let directories = activity.busiest_directories.iter().map(|it| row(&it.share, &it.path));
     let files = activity.busiest_files.iter().map(|file| {
         [
             rate(file.bytes_per_second as f64),
             file.path.as_deref().map_or_else(|| format!("inode {}", file.ino), printable),
         ]
     });
-    [lines.join("\n"), table(["NODE", "NAME", "READ", "WRITTEN"], nodes), table(["TRAFFIC", "FILE"], files)]
-        .join("\n\n")
+    [
+        lines.join("\n"),
+        table(["CALLS/S", "READ", "WRITTEN", "NODE", "NAME"], nodes),
+        table(["CALLS/S", "READ", "WRITTEN", "ON", "USER"], users),
+        table(["CALLS/S", "READ", "WRITTEN", "ON", "DIRECTORY"], directories),
+        table(["TRAFFIC", "FILE"], files),
+    ]
+    .join("\n\n")
+}
+
+fn row(Share { load, nodes, busiest_node }: &Share, label: &str) -> [String; 5] {
+    let others = if *nodes > 1 { format!(" and {} more", nodes - 1) } else { String::new() };
+    let [read, written] = [load.read_bytes, load.written_bytes].map(|bytes| rate(bytes as f64));
+    [
+        load.calls.to_string(),
+        read,
+        written,
+        printable(busiest_node.as_ref()) + &others,
+        printable(label.as_ref()),
+    ]
 }
 
 /// A line each for repair and cleaning, if they are at work.

@@ -9,7 +9,7 @@ use larkfs_fuse::Bridge;
 use larkfs_host::rpc::Rpc;
 use larkfs_host::{Host, Readings};
 use larkfs_node::{Node, Status, refound};
-use larkfs_operator::Survey;
+use larkfs_operator::{Recent, Survey};
 use larkfs_runtime::{Baton, defer};
 use serde_json::{Value, json};
 
@@ -101,7 +101,14 @@ impl http::Source for Baton<Rc<Parts>> {
     fn survey(&self) -> Option<Survey> {
         self.block_on(|parts, _| {
             let node = parts.node.get().cloned();
-            async move { Some(node?.operator().survey(false).await) }
+            async move { Some(node?.operator().survey(true).await) }
+        })
+    }
+
+    fn recent(&self) -> Option<Recent> {
+        self.block_on(|parts, _| {
+            let node = parts.node.get().cloned();
+            async move { Some(node?.operator().recent().await) }
         })
     }
 }

@@ -82,6 +82,31 @@ fn top_names_the_busy_node_and_file() {
 }
 
 #[test]
+fn top_names_the_machine_the_user_and_the_directory_of_a_storm_of_creates() {
+    if !larkfs_cluster::is_new_mount() {
+        return;
+    }
+    with_cluster(3, &[], |cluster| {
+        let (mounts, uid) = (cluster.mounts(), rustix::process::geteuid().as_raw());
+        fs::create_dir_all(mounts[0].join("show/frames")).unwrap();
+        under_load(
+            |round| fs::write(mounts[1].join(format!("show/frames/{round}")), "").unwrap(),
+            || {
+                eventually("the storm on top", || {
+                    let top = report(&["top", "--count", "1"], &mounts[2]);
+                    let [user, directory] =
+                        ["busiest_users", "busiest_directories"].map(|table| &top[table][0]);
+                    top["calls_per_second"].as_f64() > Some(1.0)
+                        && top["busiest_nodes"][0]["name"] == "node-1"
+                        && (user["uid"] == uid && user["busiest_node"] == "node-1")
+                        && (directory["path"] == "/show/frames" && directory["written_bytes"] == 0)
+                })
+            },
+        );
+    });
+}
+
+#[test]
 fn fsck_finds_nothing_in_a_tree_that_is_changing() {
     with_cluster(5, &[], |cluster| {
         let mounts = cluster.mounts();

@@ -1,6 +1,6 @@
 //! Requests that open files, and that use them.
 
-use larkfs_vfs::{AccessMode, AllocateMode, Fh, OpenFlags, Origin, ReadInto, Seek, WriteFlags};
+use larkfs_vfs::{AccessMode, AllocateMode, Fh, Load, OpenFlags, Origin, ReadInto, Seek, WriteFlags};
 use rustix::io::Errno;
 
 use super::records::new_node;
@@ -40,7 +40,9 @@ impl Calls {
             0 => ReadInto::Buffer,
             _ => ReadInto::BufferAtOnce,
         };
-        Ok(Reply::data(self.vfs.read(origin, request.vnode(), Fh(fh), offset, size as usize, into).await?))
+        let data = self.vfs.read(origin, request.vnode(), Fh(fh), offset, size as usize, into).await?;
+        self.vfs.count(origin, request.vnode(), Load { read_bytes: data.len() as u64, ..Load::default() });
+        Ok(Reply::data(data))
     }
 
     pub(super) async fn write(&self, origin: Origin, mut request: Request) -> Result<Reply> {
@@ -56,6 +58,9 @@ impl Calls {
         match is_write_back {
             true => self.vfs.write_back(vnode, Fh(fh), offset, data).await?,
             false => self.vfs.write(origin, vnode, Fh(fh), offset, data, flags).await?,
+        }
+        if !is_write_back {
+            self.vfs.count(origin, vnode, Load { written_bytes: size.into(), ..Load::default() });
         }
         Ok(Reply::of(&Size { size, padding: 0 }))
     }
