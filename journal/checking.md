@@ -1247,3 +1247,4 @@ Whoever gave a verdict here did not write the change.
 | `a_check_that_fails_keeps_its_records_and_its_verdict` | It also stops a node, since a kill of a second fails no call on the new mount. | |
 | `lab/bugs/scripts/common.py`, `lock_closed_on_a_silent_node.py` | The first unmounts by a system call: starting `umount` cost a minute in each case that ended with a file open. The second sees in `/proc` that its node has stopped, and so shows W22 where it hung. | Nothing that they judge has changed. |
 | `a_browser_sees_traffic_and_then_a_death_but_no_file_name` | It expects the machines' names on the tiles, where it expected their ids. | |
+| `sim --routine` | New. After its first run on 97 nodes, it waits for the queues of locks to empty for as long as calls keep ending, and then the usual two minutes (turns.md). | |

@@ -32,3 +32,9 @@ All are from the simulator, under the model of Linux, with the checker's load on
 |---|---|---|---|
 | `--routine waves --runs 8` | 50, in 28 waves | under 1 s | none |
 | `--routine stampede --runs 8` | 50 | under 1 s | none |
+| `--routine waves --nodes 96 --seed 1` | 97, in 13 waves | 0.25 s | none |
+
+The large run first failed: two waits for a range lock had not ended two minutes after the load stopped. Its 194 workers queue for the same few bytes, and each holds them for 1.7 s on average.
+The run now waits for as long as calls keep ending, and all of them then did. Its load is far lighter than the peak's, and no real cluster of that size has been rebooted.
+
+With real processes, twelve on one host, eight caches were killed within 20 s. Status said `ok` in all 25 looks of the next five seconds, and all eight 50 MB scenes read right.
