@@ -41,6 +41,14 @@ def ends(slot, turn):
     return found
 
 
+@functools.lru_cache(64)
+def pieces(slot, turn):
+    """Where a reader may find a round ended. Linux passes on by itself the part of a buffered write that fills its first page."""
+    marks = ends(slot, turn)
+    splits = [start + -start % 4096 for start in marks] if os.environ.get("LARKFS_NEW_MOUNT") == "true" else []
+    return sorted({*marks, *(it for it in splits if it < marks[-1])})
+
+
 def raw(result):
     """Python repeats a call after EINTR. This does not."""
     if result < 0:
@@ -171,7 +179,7 @@ class Gust(Worker):
         """The versions that would give `data` to a read of `size` bytes at `at`. Recent rounds are tried first."""
         place, found = slot % 3 == 1, []
         for turn in range(high // SPAN, max(0, low // SPAN - 4), -1):
-            marks, want = ends(slot, turn), pattern(slot, turn, at, len(data))
+            marks, want = pieces(slot, turn), pattern(slot, turn, at, len(data))
             if place and turn > 1:
                 if len(data) != max(0, min(size, marks[-1] - at)):
                     continue
@@ -190,13 +198,11 @@ class Gust(Worker):
     def fit_size(self, slot, size, low, high):
         found = []
         for turn in range(high // SPAN, max(0, low // SPAN - 4), -1):
-            marks = ends(slot, turn)
+            marks = pieces(slot, turn)
             if slot % 3 == 1 and turn > 1:
                 found += [[turn * SPAN, turn * SPAN + size]] * (size == marks[-1])
             elif size in marks:
                 found.append([turn * SPAN + size] * 2)
-            elif os.environ.get("LARKFS_NEW_MOUNT") == "true" and size % 4096 == 0 and low < turn * SPAN + size < high:
-                found.append([turn * SPAN + size] * 2)  # Linux passes a buffered write on in pieces
         inside = [f for f in found if f[1] >= low and f[0] <= high] or found[:1]
         return [min(f[0] for f in inside), max(f[1] for f in inside)] if inside else None, {"size": size}
 
