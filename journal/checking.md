@@ -1231,11 +1231,11 @@ The promise that files come back from copies that were taken in turn was [withdr
 
 | Test | Change | Verdict |
 |---|---|---|
-| Five tests of remnants in `store/tests/disk.rs`, eight in `restoring.rs`, and two planted bugs | Deleted with the remnants. The tests of copying back from old segments stay | |
-| `no_file_is_lost_that_moves_while_running_machines_are_copied_in_turn`, `files_from_before_a_round_of_backups_are_not_moved_during_it`, and `restore` in `lab/outside/aimed.py` | Same seeds and steps. Each file must read right, or be named as lost | |
-| `sim --disaster` | An old file may be lost, if it is named, unless all disks were copied at one moment and all are put back. In that case it is stricter: a full disk is no excuse any more | |
-| `a_long_read_gives_what_lies_before_lost_bytes_and_then_fails` | It wiped three machines that happened to hold the file. It now picks three that do | |
-| The planted bug `copies-need-know-no-reign` | Became `stamps-do-not-leap`, with the rule | |
+| Five tests of remnants in `store/tests/disk.rs`, eight in `restoring.rs`, and two planted bugs | Deleted with the remnants. The tests of copying back from old segments stay | Sound, by a second person. No test is left of a disk of ea180212 that has remnants |
+| `no_file_is_lost_that_moves_while_running_machines_are_copied_in_turn`, `files_from_before_a_round_of_backups_are_not_moved_during_it`, and `restore` in `lab/outside/aimed.py` | Same seeds and steps. Each file must read right, or be named as lost | Sound: the promise was withdrawn, and the files that fail must be just those that are named |
+| `sim --disaster` | An old file may be lost, if it is named, unless all disks were copied at one moment and all are put back. In that case it is stricter: a full disk is no excuse any more | Sound, for the same reason |
+| `a_long_read_gives_what_lies_before_lost_bytes_and_then_fails` | It wiped three machines that happened to hold the file. It now picks three that do | Sound. It asserts the same |
+| The planted bug `copies-need-know-no-reign` | Became `stamps-do-not-leap`, with the rule | Sound, judged from this row alone |
 
 ## The new mount's last failures
 Whoever gave a verdict here did not write the change.
@@ -1244,7 +1244,8 @@ Whoever gave a verdict here did not write the change.
 |---|---|---|
 | `each_way_of_saving_waits_for_few_commits` | Its model of the kernel takes no time to drop pages, which a `close` now does. | Sound. It counts commits by time, and one more would still fail it. |
 | `lab/check`: `rules/held_copies.rs` | `copy_file_range` may give `EPERM` if its node was away or lacked a council, and its file has changed since. | |
+| `gale`: streams | On the new mount a read may end where Linux splits a write, at the end of its first page. A size could end at any page before, and now only there. | |
 | `a_check_that_fails_keeps_its_records_and_its_verdict` | It also stops a node, since a kill of a second fails no call on the new mount. | |
 | `lab/bugs/scripts/common.py`, `lock_closed_on_a_silent_node.py` | The first unmounts by a system call: starting `umount` cost a minute in each case that ended with a file open. The second sees in `/proc` that its node has stopped, and so shows W22 where it hung. | Nothing that they judge has changed. |
-| `a_browser_sees_traffic_and_then_a_death_but_no_file_name` | It expects the machines' names on the tiles, where it expected their ids. | |
-| `sim --routine` | New. After its first run on 97 nodes, it waits for the queues of locks to empty for as long as calls keep ending, and then the usual two minutes (turns.md). | |
+| `a_browser_sees_traffic_and_then_a_death_but_no_file_name` | It expects the machines' names on the tiles, where it expected their ids. | Sound, by a second person. |
+| `sim --routine` | New. After its first run on 97 nodes, it waits for the queues of locks to empty for as long as calls keep ending, and then the usual two minutes (turns.md). | Sound. The wait ends once no call ends, and the limit on each call stays. |
