@@ -10,10 +10,11 @@ use futures::channel::oneshot;
 use larkfs_base::Instant;
 use larkfs_fs::{Attr, Caller, Capability, Name};
 use larkfs_vfs::{
-    Abilities, AttrChange, ErrandId, Fh, Finished, Kernel, KernelCopy, Origin, Protections, RenameMode,
-    SystemCall, Vnode,
+    Abilities, AttrChange, ErrandId, Fh, Finished, Kernel, KernelCopy, OpenReply, Origin, Protections,
+    RenameMode, SystemCall, Vnode,
 };
 
+use crate::files::File;
 use crate::inodes::Inode;
 use crate::linux::{Linux, Thread};
 use crate::names::Trust;
@@ -116,10 +117,17 @@ impl Kernel for Linux {
         })
     }
 
-    fn evict(&self, vnode: Vnode, offset: u64) -> Finished<bool> {
+    fn evict(&self, vnode: Vnode, bytes: Range<u64>) -> Finished<bool> {
         self.run_on_open(vnode, async move |_, inode| {
-            inode.pages.evict_from(offset / PAGE_BYTES);
-            inode.pages.get(offset / PAGE_BYTES).is_none_or(|page| !page.is_filled.get())
+            inode.pages.evict(bytes.start.div_ceil(PAGE_BYTES)..bytes.end / PAGE_BYTES);
+            inode.pages.get(bytes.start / PAGE_BYTES).is_none_or(|page| !page.is_filled.get())
+        })
+    }
+
+    fn load_page(&self, vnode: Vnode, offset: u64) -> Finished {
+        self.run_on_open(vnode, async move |thread, inode| {
+            let reply = OpenReply { fh: Fh::OF_ERRANDS, direct_io: false, keep_cache: true, no_flush: true };
+            _ = File::new(thread, inode.clone(), Default::default(), reply).send(offset, 1).await
         })
     }
 

@@ -124,17 +124,15 @@ impl File {
 
     pub async fn read(&self, offset: u64, len: usize) -> Result<Vec<u8>> {
         let (thread, inode, fh) = self.begin();
-        if !self.has_direct_io() {
-            thread.stat(inode, Some(fh)).await?;
-        }
-        self.send(offset, len).await
-    }
-
-    /// `sendfile`, which goes by the size that the kernel has.
-    pub async fn send(&self, offset: u64, len: usize) -> Result<Vec<u8>> {
         if self.has_direct_io() {
             return self.read_directly(offset, len).await;
         }
+        thread.stat(inode, Some(fh)).await?;
+        self.send(offset, len).await
+    }
+
+    /// `sendfile`, which goes by the size and the pages that the kernel has, even with direct I/O.
+    pub async fn send(&self, offset: u64, len: usize) -> Result<Vec<u8>> {
         let ((thread, inode, _), end, mut bytes) = (self.begin(), offset + len as u64, Vec::new());
         if thread.linux.is_barred() {
             thread.stat(inode, None).await?;
@@ -286,7 +284,8 @@ impl File {
     }
 
     pub async fn allocate(&self, bytes: Range<u64>, mode: AllocateMode) -> Result<()> {
-        let (thread, inode, fh) = self.begin();
+        let (thread, inode, fh) =
+            self.begin_call(SystemCall::Allocate { start: bytes.start, end: bytes.end });
         let _locked = inode.lock.exclusive().await;
         if mode.zero {
             thread.write_back(inode, bytes.clone()).await;

@@ -95,7 +95,7 @@ impl Linux {
     /// Drops all names and clean pages that are not in use, as a lack of memory would.
     pub fn reclaim(&self) {
         let inodes = Vec::from_iter(self.inodes.borrow().values().filter_map(Weak::upgrade));
-        inodes.into_iter().for_each(|inode| inode.pages.evict_from(0));
+        inodes.into_iter().for_each(|inode| inode.pages.evict(0..u64::MAX));
         self.root.prune();
     }
 

@@ -122,9 +122,12 @@ impl PageCache {
     }
 
     /// Removes the pages that nobody uses, and waits for none.
-    pub fn evict_from(&self, first: u64) {
+    pub fn evict(&self, indices: Range<u64>) {
         self.pages.borrow_mut().retain(|&index, page| {
-            index < first || Rc::strong_count(page) > 1 || page.is_mapped.get() || page.is_dirty.get()
+            !indices.contains(&index)
+                || Rc::strong_count(page) > 1
+                || page.is_mapped.get()
+                || page.is_dirty.get()
         });
     }
 
@@ -224,14 +227,21 @@ impl Thread {
         self.clear_pages(inode, size..u64::MAX).await
     }
 
+    /// Zeroes parts of the pages at the ends, and then removes those between them until it finds none.
     pub async fn clear_pages(&self, inode: &Inode, bytes: Range<u64>) {
-        let mut rest = indices(&bytes);
-        while let Some((index, locked)) = inode.pages.lock_next(&mut rest).await {
+        let whole = bytes.start.div_ceil(PAGE_BYTES)..bytes.end / PAGE_BYTES;
+        let mut ends = vec![bytes.start / PAGE_BYTES, bytes.end / PAGE_BYTES];
+        ends.dedup();
+        for index in ends.into_iter().filter(|it| !whole.contains(it) && indices(&bytes).contains(it)) {
             let start = index * PAGE_BYTES;
-            match bytes.start.saturating_sub(start)..(bytes.end - start).min(PAGE_BYTES) {
-                Range { start: 0, end: PAGE_BYTES } => drop(inode.pages.pages.borrow_mut().remove(&index)),
-                part => locked.0.clear(part),
+            if let Some((_, locked)) = inode.pages.lock_next(&mut (index..index + 1)).await {
+                locked.0.clear(bytes.start.saturating_sub(start)..(bytes.end - start).min(PAGE_BYTES));
             }
+        }
+        while !whole.is_empty()
+            && let Some((index, _locked)) = inode.pages.lock_next(&mut whole.clone()).await
+        {
+            inode.pages.pages.borrow_mut().remove(&index);
         }
     }
 

@@ -110,12 +110,16 @@ impl Kernel for Linux {
         self.errands.run(ErrandId::OTHER, move |device| caches::raise_size(device, vnode, size))
     }
 
-    fn evict(&self, vnode: Vnode, offset: u64) -> Finished<bool> {
+    fn evict(&self, vnode: Vnode, bytes: Range<u64>) -> Finished<bool> {
         let errands = self.errands.clone();
         self.with_file(vnode, move |file| {
-            caches::evict(file.as_fd(), offset).is_ok()
-                && errands.has_page(file.as_fd(), offset).is_ok_and(|has| !has)
+            caches::evict(file.as_fd(), &bytes).is_ok()
+                && errands.has_page(file.as_fd(), bytes.start).is_ok_and(|has| !has)
         })
+    }
+
+    fn load_page(&self, vnode: Vnode, offset: u64) -> Finished {
+        self.with_file(vnode, move |file| _ = rustix::io::pread(file, &mut [0], offset))
     }
 
     fn has_page(&self, vnode: Vnode, offset: u64) -> Finished<bool> {

@@ -488,8 +488,8 @@ impl Client {
     }
 
     /// Keeps what [`Client::read_pages`] would give at present.
-    pub async fn pin_pages(&self, ino: Ino) -> Result<PinnedPages> {
-        self.parts.reader.pin_pages(ino).await
+    pub async fn pin_pages(&self, ino: Ino, range: Range<u64>) -> Result<PinnedPages> {
+        self.parts.reader.pin_pages(ino, range).await
     }
 
     /// A read whose bytes the kernel keeps until [`Kernel::drop_pages`](crate::Kernel::drop_pages). It waits for a token

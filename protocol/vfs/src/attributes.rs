@@ -35,6 +35,7 @@ impl Vfs {
         }
         self.await_before_retry(origin).await;
         let mut attr = self.present_attr(vnode).await?;
+        self.await_growth_by_hole(vnode).await;
         fh.and_then(|_| self.pages.of(vnode)).inspect(|pages| pages.padding.note_reader(origin.thread));
         if attr.kind == Kind::Directory {
             if !self.client.is_exact(&attr) {

@@ -147,6 +147,7 @@ impl Vfs {
         }
         if was_closed {
             pages.writing.former_ends.checked_at_lapse.set(self.lapses.count());
+            pages.caught_up_at_lapse.set(self.lapses.keeper.lapses());
         }
         if flags.access == AccessMode::ReadWrite {
             pages.writing.stores.add_mapper(fh);
@@ -237,7 +238,11 @@ impl Vfs {
                 };
                 self.check_readable(fh.handle()).map(|()| bytes)
             }
-            ReadInto::Pages => self.fill(origin.thread, vnode, fh.handle(), offset, len).await,
+            ReadInto::Pages => {
+                let lent =
+                    self.pages.of(vnode).filter(|_| fh == Fh::OF_ERRANDS).and_then(|it| it.any_handle());
+                self.fill(origin.thread, vnode, lent.unwrap_or(fh).handle(), offset, len).await
+            }
         }
     }
 

@@ -29,7 +29,12 @@ impl Vfs {
         len: usize,
     ) -> Result<Rope> {
         let (pages, asked) = (self.pages.of(vnode).ok_or(Error::Unusable)?, offset..offset + len as u64);
-        let request = pages.lock(asked.clone());
+        let (request, hole) = (pages.lock(asked.clone()), pages.writing.clearing.begun_in(&asked));
+        // The kernel asks again for any page of a read ahead that is wanted.
+        let reads_ahead = len as u64 > PAGE_BYTES;
+        if reads_ahead && hole.is_some() {
+            return Err(Error::Interrupted);
+        }
         self.announce_lingering(&pages).await;
         self.allow_for_sweep(vnode, len as u64).await?;
         let (mut times_overtaken, mut unsettled_tries) = (0, 0);
@@ -49,15 +54,20 @@ impl Vfs {
                 true => self.client.fill_pages(handle, offset, len).await?,
                 false => Box::pin(self.client.read_pages(handle, offset, len)).await?,
             };
+            let bytes = self.hide_hole(&pages, &asked, bytes, &hole).await?;
             let (attr, end) = (self.client.peek(vnode.ino()).await?, offset + bytes.len() as u64);
             if !self.settle(vnode, &attr).await || self.settling.is_cutting(vnode) && !pages.is_kept_serving()
             {
                 let ends_early = end < asked.end && *self.kernel_sizes(vnode).end() > end;
                 let cut = self.settling.stuck_cut(self, vnode).await;
-                let would_be_cleared =
-                    cut.is_some_and(|at| at % PAGE_BYTES != 0 && (offset..end).contains(&at));
-                // Whoever is in the way is waiting for this very page. The kernel asks again if it was only reading ahead.
-                if would_be_cleared || ends_early && unsettled_tries == UNSETTLED_TRIES_MAX {
+                // Once the kernel has the cut's size, nobody can take what the cut will clear, and it drops the page afterwards.
+                let is_past_cut = |at: u64| !at.is_multiple_of(PAGE_BYTES) && (offset..end).contains(&at);
+                let cleared = cut.filter(|&at| is_past_cut(at));
+                let would_be_cleared = cleared.is_some_and(|at| *self.kernel_sizes(vnode).end() > at);
+                cleared.inspect(|&at| pages.padding.note_fill(at..at.next_multiple_of(PAGE_BYTES)));
+                // Whoever is in the way may be waiting for this very page.
+                let tries_max = if reads_ahead { 1 } else { UNSETTLED_TRIES_MAX };
+                if would_be_cleared || ends_early && unsettled_tries >= tries_max {
                     self.host.meters().add("mount_fills_refused", 1);
                     return Err(Error::Interrupted);
                 } else if ends_early {

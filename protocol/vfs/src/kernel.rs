@@ -33,6 +33,11 @@ pub enum SystemCall {
     Stat,
     /// `ftruncate`.
     Truncate,
+    /// `fallocate`.
+    Allocate {
+        start: u64,
+        end: u64,
+    },
     /// `write` and its kin. `appends` is for `RWF_APPEND` and `RWF_NOAPPEND`.
     Write {
         parts: u32,
@@ -87,9 +92,12 @@ pub trait Kernel {
     /// [`Kernel::expire`] does. It then waits for the lock of the last page, which it leaves as it is.
     fn raise_size(&self, vnode: Vnode, size: u64) -> Finished;
 
-    /// Opens the file, for `POSIX_FADV_DONTNEED` from the page at `offset` on. That waits for no page, and removes only
-    /// those that nobody holds or maps. Returns whether that page is absent, or has yet to be filled.
-    fn evict(&self, vnode: Vnode, offset: u64) -> Finished<bool>;
+    /// Opens the file, for `POSIX_FADV_DONTNEED` on the pages within `bytes`. That waits for no page, and removes only
+    /// those that nobody holds or maps. Returns whether the page at the start is absent, or has yet to be filled.
+    fn evict(&self, vnode: Vnode, bytes: Range<u64>) -> Finished<bool>;
+
+    /// Opens the file, and reads a byte, so that the kernel has its page.
+    fn load_page(&self, vnode: Vnode, offset: u64) -> Finished;
 
     /// Opens the file, for `mincore`. Returns whether the page at `offset` is there and has been filled.
     fn has_page(&self, vnode: Vnode, offset: u64) -> Finished<bool>;

@@ -4,6 +4,8 @@
 //! even if the page has been dropped. So that page is first *evicted*, which the kernel does only if nobody holds or maps
 //! it. A pipe or a mapping can keep it for ever, and then it is dropped all the same. The size does not rise until the
 //! file's known readers have been made to run, and all others have had time to.
+//!
+//! On most kernels `sendfile` takes pages even through a handle with direct I/O, so this holds for every kind of handle.
 
 use std::cell::{Cell, RefCell};
 use std::collections::VecDeque;
@@ -32,7 +34,6 @@ pub(crate) struct Padding {
     zeroes: RefCell<Option<Range<u64>>>,
     /// The kernel may have yet to take the page in, and would then say that it is absent.
     is_on_its_way: Cell<bool>,
-    /// Handles with direct I/O use pages only for mappings, which are made anew after a drop.
     has_cached_handle: Cell<bool>,
     /// The answer to a write is about to raise the size.
     is_growing: Cell<bool>,
@@ -119,7 +120,7 @@ impl Padding {
 
     /// The kernel has removed the last page, whether or not anybody held it.
     pub fn note_removal(&self) {
-        if self.zeroes.borrow().is_some() && self.has_cached_handle.get() {
+        if self.zeroes.borrow().is_some() {
             self.taken_at.set(Some(self.host.now()));
         }
     }
@@ -134,11 +135,13 @@ impl Padding {
         let is_one_page = |it: &Range<u64>| it.end - it.start <= PAGE_BYTES;
         let Some(Range { start, .. }) = self.zeroes.borrow().clone().filter(is_one_page) else { return };
         let evicted = async {
-            for tries in (0..EVICTIONS_MAX).filter(|_| self.has_cached_handle.get()) {
+            for tries in 0..EVICTIONS_MAX {
                 if self.is_on_its_way.get() && self.kernel.has_page(self.vnode, start).await {
                     self.is_on_its_way.set(false);
                 }
-                if !self.is_on_its_way.get() && self.kernel.evict(self.vnode, start).await {
+                if !self.is_on_its_way.get()
+                    && self.kernel.evict(self.vnode, start - start % PAGE_BYTES..u64::MAX).await
+                {
                     self.zeroes.take();
                     return;
                 }

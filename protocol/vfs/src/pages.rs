@@ -39,6 +39,8 @@ pub(crate) struct FilePages {
     locked: RefCell<Vec<Rc<Request>>>,
     sweeps: Cell<usize>,
     filled_at: Cell<Option<Instant>>,
+    /// The latest lapse after which the kernel has had the true size.
+    pub caught_up_at_lapse: Cell<u64>,
     pub padding: Padding,
     extent: RefCell<Extent>,
     changed: Signal,
@@ -60,7 +62,7 @@ struct Extent {
     half_written: Option<u64>,
 }
 
-fn overlap(one: &Range<u64>, other: &Range<u64>) -> bool {
+pub(crate) fn overlap(one: &Range<u64>, other: &Range<u64>) -> bool {
     one.start.max(other.start) < one.end.min(other.end)
 }
 
@@ -180,7 +182,7 @@ impl FilePages {
         self.extent.borrow().refilled.as_ref().is_some_and(|it| overlap(it, bytes)) || self.is_filling(bytes)
     }
 
-    fn is_filling(&self, bytes: &Range<u64>) -> bool {
+    pub fn is_filling(&self, bytes: &Range<u64>) -> bool {
         self.locked.borrow().iter().any(|it| overlap(&it.bytes, bytes))
     }
 
@@ -254,7 +256,7 @@ impl FilePages {
             pages.changed.notify();
         });
         async move {
-            pages.await_answers().await;
+            pages.await_answers(&bytes).await;
             let drops_padding = pages.padding.is_in(&bytes);
             if drops_padding && bytes.end == u64::MAX {
                 pages.padding.evict().await;
@@ -280,12 +282,15 @@ impl FilePages {
     }
 
     /// Waits for the fills that have begun to be served.
-    pub async fn await_answers(&self) {
-        let latest = || self.locked.borrow().iter().filter_map(|it| it.served_until.get()).max();
+    /// For the fills in `bytes` that are being served, and for a cut.
+    pub async fn await_answers(&self, bytes: &Range<u64>) {
+        let matters = |it: &&Rc<Request>| it.bytes.is_empty() || overlap(&it.bytes, bytes);
+        let latest =
+            || self.locked.borrow().iter().filter(matters).filter_map(|it| it.served_until.get()).max();
         while let Some(until) = latest()
             && self.host.until(until, self.changed.notified()).await.is_ok()
         {}
-        self.locked.borrow().iter().for_each(|it| it.served_until.set(None));
+        self.locked.borrow().iter().filter(matters).for_each(|it| it.served_until.set(None));
     }
 
     /// A page that the kernel lacks may also be one whose fill has been answered, and has yet to be taken in.
@@ -373,6 +378,7 @@ impl Pages {
             locked: RefCell::default(),
             sweeps: Cell::new(0),
             filled_at: Cell::new(None),
+            caught_up_at_lapse: Cell::new(0),
             padding: Padding::new(&self.host, self.kernel.clone(), vnode),
             extent: RefCell::default(),
             changed: Signal::default(),

@@ -84,7 +84,7 @@ impl Vfs {
         while !self.settle(vnode, &attr).await {
             self.host.sleep(PEEK_INTERVAL).await;
             if let Some(fh) = self.pages.of(vnode).and_then(|pages| pages.any_handle()) {
-                self.client.acquire_map(fh.handle()).await?;
+                let _may_have_been_closed = self.client.acquire_map(fh.handle()).await;
             }
             attr = self.client.peek(vnode.ino()).await?;
         }
@@ -119,7 +119,9 @@ impl Vfs {
         self.host.meters().add("mount_settlings", 1);
         self.vnodes
             .with(vnode, |it| it.newest_rights = it.newest_rights.max(Some((attr.version, rights_of(attr)))));
-        self.await_taking(vnode).await;
+        if !self.await_taking(vnode).await {
+            return false;
+        }
         let mut serving = None;
         let _resizing;
         if let Some(pages) = self.pages.of(vnode) {
@@ -130,6 +132,10 @@ impl Vfs {
             }
             // A cut locks every page, so no fill should be waiting for a token until it has ended.
             if *self.kernel_sizes(vnode).end() > attr.size {
+                // A truncation here is about to set the size, and has the lock until then.
+                if pages.writing.stores.are_held_back() {
+                    return false;
+                }
                 // Each append that has aimed at the old size would raise it again.
                 let patience = if pages.is_changing() { PATIENCE } else { STUCK_AFTER };
                 let pause = match self.client.is_open_for_writing(vnode.ino())
@@ -163,27 +169,46 @@ impl Vfs {
     }
 
     /// An answer that nothing can void would undo what is installed before it is taken in. Its caller has the inode's lock
-    /// until then. But so may, after it, somebody who is waiting for this.
-    async fn await_taking(&self, vnode: Vnode) {
+    /// until then. But so may, after it, somebody who is waiting for this. False if the caller is a writer that has yet to
+    /// raise the size: it first waits for the pages that it has written over.
+    async fn await_taking(&self, vnode: Vnode) -> bool {
         let taker = || self.vnodes.get(vnode, |known| known.imposed_on).flatten();
-        let Some(mut passed) = taker().map(|_| self.kernel.touch(ErrandId::OTHER, vnode)) else { return };
+        let Some(mut passed) = taker().map(|_| self.kernel.touch(ErrandId::OTHER, vnode)) else {
+            return true;
+        };
         let (give_up_at, mut hurry_at) = (self.host.now() + PATIENCE, self.host.now() + STUCK_AFTER);
         while self.host.timeout(PEEK_INTERVAL, &mut passed).await.is_err()
             && let Some(thread) = taker()
         {
-            if self.host.now() >= give_up_at && self.has_shrunk(vnode).await {
+            if self.host.now() < hurry_at {
+                continue;
+            }
+            self.kernel.hurry(vec![thread]).await;
+            hurry_at = self.host.now() + STUCK_AFTER;
+            if self.may_yet_raise(vnode).await {
+                return false;
+            } else if self.host.now() >= give_up_at && self.has_shrunk(vnode).await {
                 self.note_locked(vnode);
-                return self.settle_afresh_after(vnode, passed);
-            } else if self.host.now() >= hurry_at {
-                self.kernel.hurry(vec![thread]).await;
-                hurry_at = self.host.now() + STUCK_AFTER;
+                self.settle_afresh_after(vnode, passed);
+                break;
             }
         }
+        true
+    }
+
+    async fn may_yet_raise(&self, vnode: Vnode) -> bool {
+        let Some(pages) = self.pages.of(vnode) else { return false };
+        let aim = pages.writing.last_aim.borrow().clone();
+        pages.is_filling(&aim) || self.kernel.peek(vnode).await.is_some_and(|copy| copy.size < aim.end)
     }
 
     /// A request's caller has the inode's lock, so the kernel has taken in the answers to all earlier ones that had.
     pub(crate) fn note_locked(&self, vnode: Vnode) {
         self.vnodes.get(vnode, |known| known.imposed_on = None);
+        if let Some(pages) = self.pages.of(vnode) {
+            pages.writing.last_aim.take();
+            pages.writing.clearing.end();
+        }
     }
 
     /// For when the size cannot be made right, or writes keep voiding the answers. Those writes take turns at the inode's
@@ -253,11 +278,14 @@ impl Vfs {
             return false;
         }
         pages.ready_to_grow().await;
-        // A program here may have truncated the file meanwhile.
+        // A program here may have truncated the file meanwhile, or written to its end.
         if self.client.size(vnode.ino()).is_some_and(|present| present < size) {
             return false;
+        } else if *self.kernel_sizes(vnode).start() >= size {
+            return true;
         }
         self.errands.give_up_refreshing_below(vnode, size);
+        self.note_outgrown(vnode, size);
         self.vnodes.get(vnode, |known| known.sizes = *known.sizes.start()..=size.max(*known.sizes.end()));
         let raised = self.kernel.raise_size(vnode, size).map(|()| None).shared();
         let is_raised = |copy: KernelCopy| copy.size >= size;
@@ -456,7 +484,7 @@ impl Vfs {
 
     /// The kernel is about to raise its size to `end`, if that is lower, as it does after a write.
     pub(crate) fn note_growth(&self, vnode: Vnode, end: u64) {
-        self.note_outgrown(vnode);
+        self.note_outgrown(vnode, end);
         self.errands.give_up_refreshing_below(vnode, end);
         self.pages.of(vnode).inspect(|pages| pages.writing.former_ends.note_growth(end));
         self.vnodes

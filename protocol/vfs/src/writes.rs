@@ -8,12 +8,14 @@
 //! |---|---|
 //! | `appends` | Which writes are appends. |
 //! | `closes` | Which writes no `close` may follow. |
+//! | `holes` | Keeping a new hole out of the pages until its caller has cleared them. |
 //! | `pauses` | Taking the inode's lock, so that a token goes between two calls. |
 //! | `stores`, `originals` | Stores to mappings, and what their pages held before. |
 //! | `partings` | Dropping what can be dropped, while dirty pages wait for another machine. |
 
 mod appends;
 mod closes;
+mod holes;
 mod originals;
 mod partings;
 mod pauses;
@@ -28,15 +30,15 @@ use std::time::Duration;
 
 use futures::future::{Either, select};
 use larkfs_base::Bytes;
-use larkfs_fs::{
-    Allocate, Attr, Handle, LockFamily, LockOwner, Place, Revocation, Saving, SetAttr, WriteMode,
-};
+use larkfs_fs::{Attr, Handle, LockFamily, LockOwner, Place, Revocation, Saving, SetAttr, WriteMode};
 use larkfs_host::{Budget, Permit};
 use larkfs_map::Quotas;
 use scopeguard::ScopeGuard;
 
 use self::appends::FormerEnds;
 use self::closes::Closes;
+pub use self::holes::AllocateMode;
+use self::holes::Clearing;
 use self::originals::Originals;
 use self::pauses::Pauses;
 use self::stores::Stores;
@@ -44,7 +46,6 @@ use crate::error::{Error, Result};
 use crate::ids::{Fh, Vnode};
 use crate::kernel::SystemCall;
 use crate::pages::{FilePages, PAGE_BYTES, STUCK_AFTER, WHOLE_FILE};
-use crate::rights::keeps_set_ids;
 use crate::settling::PATIENCE;
 use crate::types::Origin;
 use crate::vfs::Vfs;
@@ -66,19 +67,14 @@ pub struct WriteFlags {
     pub clears_set_ids: bool,
 }
 
-/// The mode of a `FALLOCATE`.
-#[derive(Debug, Clone, Copy, PartialEq, Eq)]
-pub struct AllocateMode {
-    /// `FALLOC_FL_PUNCH_HOLE` or `FALLOC_FL_ZERO_RANGE`.
-    pub zero: bool,
-    pub keep_size: bool,
-}
-
 /// What these mechanisms know of one open vnode.
 #[derive(Default)]
 pub(crate) struct Writing {
+    pub clearing: Clearing,
     pub closes: Closes,
     pub former_ends: FormerEnds,
+    /// Of the last write, if its caller may yet drop those pages and then raise the size.
+    pub last_aim: RefCell<Range<u64>>,
     pub originals: Originals,
     pauses: Pauses,
     pub stores: Stores,
@@ -170,10 +166,10 @@ impl Vfs {
             pages.writing.originals.unpin();
             pages.writing.pauses.is_unfinished.set(may_go_on);
 
-            _growing = (aim.end > *self.kernel_sizes(vnode).start()).then(|| pages.padding.begin_growth());
-
             let start = if place == Place::End { self.client.size(vnode.ino()) } else { Some(offset) };
             let lands = start.map_or(aim.clone(), |start| start..start + len);
+            let least_size = lands.end.min(*self.kernel_sizes(vnode).start());
+            _growing = (aim.end > least_size).then(|| pages.padding.begin_growth());
             stale = (!is_cached || start != Some(offset)).then(|| {
                 _overwriting = Some(Stores::ignore(&pages, lands.clone()));
                 offset.min(lands.start)..aim.end.max(lands.end)
@@ -201,8 +197,11 @@ impl Vfs {
         }
         if grows {
             pages.padding.released().await;
+        }
+        if !is_in_pages {
             // The file may be shorter by the time that the kernel raises its size.
-            self.vnodes.get(vnode, |known| known.imposed_on = (!is_in_pages).then_some(origin.thread));
+            self.vnodes.get(vnode, |known| known.imposed_on = Some(origin.thread));
+            pages.writing.last_aim.replace(aim.clone());
         }
         ScopeGuard::into_inner(unanswered);
         written.inspect(|()| self.note_growth(vnode, aim.end))
@@ -252,33 +251,6 @@ impl Vfs {
             let _or_it_is_dirty = self.host.timeout(patience, self.detach(pages.sweep(last))).await;
         }
         Ok(attr)
-    }
-
-    pub async fn fallocate(
-        &self,
-        origin: Origin,
-        vnode: Vnode,
-        fh: Fh,
-        range: Range<u64>,
-        mode: AllocateMode,
-    ) -> Result<()> {
-        let (pages, caller) = (self.pages.of(vnode).ok_or(Error::Unusable)?, self.kernel.caller(origin));
-        let revoke = revocation(!keeps_set_ids(&caller));
-        self.note_locked(vnode);
-        let (_changing, handle) = (pages.begin_change(), self.handle_for_change(&pages, fh).await?);
-        self.acquire(&pages, handle, WriteMode::Write).await?;
-
-        let hole = if mode.zero { range.clone() } else { 0..0 };
-        let _overwriting = Stores::ignore(&pages, hole.clone());
-        let unanswered = scopeguard::guard((), |()| self.host.spawn(pages.sweep(hole.clone())));
-        let how = Allocate { zero: mode.zero, grow: !mode.keep_size, revoke };
-        let allocated = self.client.fallocate(handle, range.clone(), how).await;
-        self.forget_pages(&pages, hole.clone(), false).await;
-        ScopeGuard::into_inner(unanswered);
-        allocated?;
-        pages.writing.pauses.is_unfinished.set(true);
-        self.note_growth(vnode, if how.grow { range.end } else { 0 });
-        Ok(())
     }
 
     pub async fn fsync(&self, _: Origin, vnode: Vnode, fh: Fh) -> Result<()> {

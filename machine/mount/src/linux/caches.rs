@@ -3,6 +3,7 @@
 //! All but [`expire`] can wait for the node, and so are made by errands.
 
 use std::io::{self, IoSlice};
+use std::num::NonZero;
 use std::ops::Range;
 use std::os::fd::{AsRawFd, BorrowedFd, FromRawFd, OwnedFd};
 use std::ptr;
@@ -45,8 +46,10 @@ pub fn raise_size(device: BorrowedFd, vnode: Vnode, size: u64) {
     unsafe { libc::writev(device.as_raw_fd(), parts.as_ptr(), 2) };
 }
 
-pub fn evict(file: BorrowedFd, offset: u64) -> io::Result<()> {
-    Ok(fadvise(file, offset - offset % page_size() as u64, None, Advice::DontNeed)?)
+pub fn evict(file: BorrowedFd, bytes: &Range<u64>) -> io::Result<()> {
+    // No length means the rest of the file.
+    let len = NonZero::new(bytes.end - bytes.start).filter(|_| bytes.end < u64::MAX);
+    Ok(fadvise(file, bytes.start - bytes.start % page_size() as u64, len, Advice::DontNeed)?)
 }
 
 #[expect(unsafe_code)]

@@ -113,6 +113,7 @@ pub async fn system_call(host: Host, thread: u32) -> SystemCall {
         if call.ends_with(" 0x0\n") {
             return SystemCall::Unknown { is_asynchronous: true };
         }
+        let argument = |index| u64::from_str_radix(call.split_whitespace().nth(index)?.get(2..)?, 16).ok();
         match call.split_whitespace().next().unwrap_or_default().parse() {
             Ok(number) if RENAMES.contains(&number) => return SystemCall::Rename,
             Ok(number) if CHOWNS.contains(&number) => return SystemCall::Chown,
@@ -129,6 +130,10 @@ pub async fn system_call(host: Host, thread: u32) -> SystemCall {
             Ok(libc::SYS_io_submit | libc::SYS_io_uring_enter) => {
                 return SystemCall::Unknown { is_asynchronous: true };
             }
+            Ok(libc::SYS_fallocate) => {
+                let [start, len] = [3, 4].map(|index| argument(index).unwrap_or(0));
+                return SystemCall::Allocate { start, end: start.saturating_add(len) };
+            }
             Ok(libc::SYS_ftruncate) => return SystemCall::Truncate,
             Ok(
                 libc::SYS_write
@@ -138,8 +143,6 @@ pub async fn system_call(host: Host, thread: u32) -> SystemCall {
                 | SENDFILE,
             ) => return SystemCall::PLAIN_WRITE,
             Ok(number @ (libc::SYS_writev | libc::SYS_pwritev | libc::SYS_pwritev2)) => {
-                let argument =
-                    |index| u64::from_str_radix(call.split_whitespace().nth(index)?.get(2..)?, 16).ok();
                 let flags = argument(6).filter(|_| number == libc::SYS_pwritev2).unwrap_or(0) as i32;
                 let appends = (flags & (libc::RWF_APPEND | libc::RWF_NOAPPEND) != 0)
                     .then_some(flags & libc::RWF_APPEND != 0);

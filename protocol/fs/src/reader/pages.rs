@@ -3,6 +3,8 @@
 //! They are filled only under a token, and dropped when it is let go. Pages have no timeout, so
 //! dropping them when the lease lapses is left to the mount, which can do it for a stopped node too.
 
+use std::ops::Range;
+
 use larkfs_base::{Ino, Rope};
 use larkfs_cache::Location;
 
@@ -21,11 +23,11 @@ impl PinnedPages {
 }
 
 impl Reader {
-    pub async fn pin_pages(&self, ino: Ino) -> Result<PinnedPages> {
+    pub async fn pin_pages(&self, ino: Ino, range: Range<u64>) -> Result<PinnedPages> {
         let open = self.files.count_open(ino);
         Ok(PinnedPages(
             self.clone(),
-            self.plan(&open.file, 0..u64::MAX, Versions::One, Fetching::Afterwards).await?,
+            self.plan(&open.file, range, Versions::One, Fetching::Afterwards).await?,
         ))
     }
 

@@ -27,7 +27,7 @@ impl Originals {
     pub(super) async fn pin(&self, client: &Client, ino: Ino) {
         let _turn = self.turn.take().await;
         if self.pinned.borrow().is_none() {
-            self.pinned.replace(Some(client.pin_pages(ino).await.map(Rc::new)));
+            self.pinned.replace(Some(client.pin_pages(ino, 0..u64::MAX).await.map(Rc::new)));
         }
     }
 

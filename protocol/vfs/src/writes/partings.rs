@@ -24,7 +24,7 @@ impl Vfs {
     pub(crate) async fn make_way(self: Rc<Self>, pages: Rc<FilePages>) {
         let writing = &pages.writing;
         // Way has been made already, unless a page has been filled since.
-        pages.await_answers().await;
+        pages.await_answers(&WHOLE_FILE).await;
         if writing.originals.are_pinned() {
             return;
         }

@@ -52,7 +52,9 @@ impl Vfs {
             pages.writing.pauses.changed.notify();
         });
         let is_paused = || pauses.idle_holders.get() > 0;
-        if (pages.may_have(&WHOLE_FILE) || pauses.has_had_pieces.get()) && !is_paused() {
+        // The kernel may have a page whose fill has yet to arrive, and which an unfinished call will clear.
+        let may_be_amid_call = pauses.has_had_pieces.get() || pauses.is_unfinished.get();
+        if (pages.may_have(&WHOLE_FILE) || may_be_amid_call) && !is_paused() {
             let (is_idle, began) = (pin!(pauses.changed.wait_until(is_paused)), self.host.now());
             let mut paused = select(is_idle, self.kernel.fsync(pages.vnode()));
             while self.host.timeout(PATIENCE, &mut paused).await.is_err() {

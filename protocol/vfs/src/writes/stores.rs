@@ -70,6 +70,10 @@ impl Stores {
         self.mappers.borrow_mut().insert(fh, Mapper::Open);
     }
 
+    pub(super) fn has_mapper(&self) -> bool {
+        !self.mappers.borrow().is_empty()
+    }
+
     fn linger(&self) -> bool {
         self.mappers.borrow().values().any(|&mapper| mapper != Mapper::Open)
     }
@@ -82,7 +86,7 @@ impl Stores {
         self.unanswered.borrow().values().cloned().collect()
     }
 
-    pub(super) fn are_held_back(&self) -> bool {
+    pub fn are_held_back(&self) -> bool {
         self.is_truncating.get()
     }
 
@@ -216,6 +220,7 @@ impl Vfs {
     ) -> Result<()> {
         let (handle, end) = (fh.handle(), offset + new.len() as u64);
         debug_assert!(offset.is_multiple_of(PAGE_BYTES));
+        ignored.extend(self.uncleared(pages, &(offset..end)).await);
         ignored.retain(|it| it.start < end && offset < it.end);
         // No other machine can have changed a writer's pages, so it does no harm to save them whole.
         let mut old = None;

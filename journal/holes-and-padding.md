@@ -1,0 +1,57 @@
+# What Linux does to pages after an answer
+
+This is about sizes and holes on the new mount. [kernel-caches.md](kernel-caches.md) has the rules that it builds on.
+
+## The problem
+The new mount's gate failed with zeroes in copies (W10, W15), stores that were lost in new holes (L33), punches that never ended (H20), and `SIGBUS` beside zeroed ranges.
+The old mount passed those cases by tracing the caller and changing its result. Nearly all have one cause: a call goes on working on the pages after its answer, and the node had taken the answer for the end.
+
+| After the answer to | The caller |
+|---|---|
+| A punch or a zeroing | Zeroes its parts of the two pages at the ends. It then removes the pages between them, again and again until it finds none. |
+| A direct write | Drops the pages that it has written over, and only then raises the size. |
+| A truncation | Sets the size, and clears the rest of the last page, even in a pipe. |
+
+Each of those waits for any fill that the node is holding back.
+
+## Holes
+Only an error keeps the caller from that work. Linux refuses a positive status and the codes that restart a call, and `ENOSYS` becomes `EOPNOTSUPP`.
+
+| Option | Verdict |
+|---|---|
+| Sweep the hole before the answer, and fill it with zeroes. This was there. | 997 of 1,083 stores were lost, and a wide punch beside 20 readers took over 20 s. |
+| Hold fills until the caller has finished. | It waits for them. |
+| Refuse a punch beside a handle that can be mapped. | The node is not told of mappings, so that is any `O_RDWR` handle. Not built. |
+| Answer first, and make the hole afterwards. | No error could be reported. Not built. |
+| **Give the replaced bytes until the caller has finished.** | Chosen (`writes/holes.rs`). The call has not returned, so they are right, and the caller removes them. |
+
+A store is wrongly lost only if its program has seen the hole. So the node pins the range's extents, and sweeps nothing. A fill that came before the answer gets the pinned bytes at once.
+A later one waits until the caller has let go of the inode's lock, or until one look at its `syscall` shows it asleep in that same call. It will then look for pages once more.
+
+| Step | Stores lost | A punch of 64 MiB beside 20 readers | Beside a writer too |
+|---|---|---|---|
+| Before | 997 of 1,083, by punches | Over 20 s | |
+| The replaced bytes, and no read ahead in the hole | 1 of 4,482, by all four ways | Over 20 s | 8 s |
+| The two pages at the ends are loaded first | None | | |
+| Fills are answered in rounds of 4 ms, after an eviction | None | 0.02 to 0.12 s | 0.5 s |
+
+The last two steps were run together, and each aims at its own column. The caller comes to an end page only once, so a late fill of one cannot know whether it has been passed. The trace of that one lost store's run showed such a fill.
+Refusing reads ahead did not help by itself, because their 1,024 empty pages must still be removed, and a reader adds them faster than that.
+
+**Wrong guess: that a caller which cannot be seen is waiting, if it has not finished in 2 ms.** The model lost a store at its first seed. That thread had ended, and the node's own `fchownat` was behind
+a call that was waiting for the write-back in question. Such callers now get no help. For the same reason the look compares the whole range, and not only its start.
+
+**A zeroed range freezes the size.** If another machine has just cut the file, the last page can then be filled only with false zeroes, and the caller waits for that page. Readers got `SIGBUS`.
+Now the `fallocate` gets `EINTR` before it has done anything, and only if the file is being read through pages. Keeping the cut bytes would have needed a pin at every recall, and a node can lack them all the same.
+
+## Zeroes
+There were four causes. A trace of fills, sweeps and sizes showed each within a minute.
+
+| Cause | Cure | By itself |
+|---|---|---|
+| Padding was not guarded for handles with direct I/O. Linux 6.12.124 leaves the pages alone in a `sendfile` through those, but 7.3 does not. The model had copied the first. | One rule for all handles. | `append_races_truncation.py`: from 3 wrong copies of 172 to none of 655. The mended model failed in 4 seeds of 40 before, and gave no zero in 200 after. |
+| The node waited only 250 ms for a writer to raise the size, and then lowered it and padded a page. The writer had been waiting for that very fill. | It never gives up on a writer that has yet to raise the size. The fill is refused instead. | `zeroes_at_a_stop.py` still failed at its first stop. The stop had nothing to do with it. |
+| The node's own notice had raised the size, which passed for the writer's doing. | A fill among the written pages counts too, and no notice is sent for a size that a write brings. | No zero in 58 stops. The other script made 2,023 copies in its 40 s, since two waits of 250 ms went too. |
+| A truncation's sweep of its last page waited for a fill of another page. That fill waited for the truncation, which gave up first. | A sweep waits only for fills in its range, and no fill waits for a truncation's lock. | `nor_does_a_file_that_two_machines_shorten_at_once` had failed in 5 runs of 12. |
+
+The first cure has a price. A file whose last page is mapped through such a handle now grows 100 ms later, as it did for other handles.
