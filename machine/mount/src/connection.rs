@@ -32,7 +32,7 @@ pub(crate) struct Connection {
     pub memory: File,
     /// Is rung when the spool has something.
     pub nodes_bell: Bell,
-    /// Is rung when the deadline has come nearer.
+    /// Is rung when the deadline has come nearer, or the connection has ended.
     pub keepers_bell: Bell,
     /// Where a restarted node asks for all this. Its address is abstract, so that it keeps no disk busy.
     pub listener: UnixListener,

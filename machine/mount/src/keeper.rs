@@ -104,8 +104,8 @@ pub fn keeper() -> io::Result<()> {
         sources.extend(node.is_none().then(|| connection.listener.as_fd()));
         sources.extend(can_collect.then(|| connection.device.0.as_fd()));
         let mut events = Vec::from_iter(sources.iter().map(|source| PollFd::new(source, PollFlags::IN)));
-        let may_end = node.iter().map(|(_, link)| link).chain((!has_ended).then_some(&*connection.device.0));
-        events.extend(may_end.map(|it| PollFd::new(it, PollFlags::RDHUP)));
+        // The node rings if the connection ends. Every request wakes all who poll the device, whatever they poll it for.
+        events.extend(node.iter().map(|(_, link)| PollFd::new(link, PollFlags::RDHUP)));
         let _interrupted = poll(&mut events, None);
         connection.keepers_bell.silence();
     }

@@ -53,15 +53,24 @@ pub(crate) fn start(
     on_end: impl FnOnce() + Clone + Send + 'static,
 ) -> io::Result<()> {
     let me = Holder::Node(connection.shared.nodes.load(SeqCst));
-    let reader = Reader { connection, me, slot: None, buffer: Vec::new(), misses: 0, spoolings: 0 };
+    let reader = Reader {
+        connection: connection.clone(),
+        me,
+        slot: None,
+        buffer: Vec::new(),
+        misses: 0,
+        spoolings: 0,
+    };
     let reader = Arc::new(Mutex::new(reader));
     for _ in 0..THREADS {
-        let (reader, server, on_end) = (reader.clone(), server.clone(), on_end.clone());
+        let (connection, reader, server, on_end) =
+            (connection.clone(), reader.clone(), server.clone(), on_end.clone());
         thread::Builder::new().name("fuse".into()).spawn(move || {
             let errno = serve(&reader, &server);
             if errno != Errno::NODEV {
                 tracing::error!(%errno, "cannot read the kernel's requests");
             }
+            connection.keepers_bell.ring();
             on_end();
         })?;
     }
