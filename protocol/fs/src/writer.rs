@@ -161,7 +161,11 @@ impl Writer {
         {
             self.seal(&file);
         }
+        let written_bytes = edit.bytes();
         self.buffer_data(&file, Some(handle), opened.user, edit, room, revoke);
+        if saving != Saving::WithNext && file.buffer.borrow().is_due_early(written_bytes) {
+            self.seal(&file);
+        }
         if let Some(batch) = file.buffer.borrow_mut().open_batch().filter(|_| saving == Saving::WithNext) {
             batch.awaits_piece_until = Some(self.session.host().now() + NEXT_PIECE_WAIT);
         }

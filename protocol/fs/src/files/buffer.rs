@@ -24,6 +24,11 @@ use crate::{Error, Handle, Place, Result};
 pub(crate) const COMMIT_DELAY: Duration = Duration::from_secs(1);
 /// The link idles until a save's first batch is sealed, so that one is short.
 const FIRST_BATCH_BYTES_MAX: usize = 2 * MIB;
+/// A program that writes in small calls is no faster than the link, which would idle while a long batch fills.
+const EARLY_BATCH_BYTES: usize = MIB;
+const SMALL_WRITE_BYTES_MAX: usize = 64 * KIB;
+/// Only the start of a file is cut so short. Further on, the wait matters less than the number of segments.
+const EARLY_FILE_BYTES_MAX: u64 = 6 * MIB as u64;
 const EDITS_PER_BATCH_MAX: usize = WRITES_PER_COMMIT_MAX;
 /// A larger file's bytes never go into the shard, or a database would end up there page by page.
 const INLINE_FILE_BYTES_MAX: u64 = 16 * KIB as u64;
@@ -200,6 +205,13 @@ impl Buffer {
         self.batches
             .back()
             .is_some_and(|last| last.bytes + bytes > bytes_max || last.edits.len() >= EDITS_PER_BATCH_MAX)
+    }
+
+    /// Whether the open batch should be sealed after a write of `bytes`, though it has room.
+    pub fn is_due_early(&self, bytes: usize) -> bool {
+        bytes <= SMALL_WRITE_BYTES_MAX
+            && self.size_hint <= EARLY_FILE_BYTES_MAX
+            && self.batches.back().is_some_and(|last| last.bytes >= EARLY_BATCH_BYTES)
     }
 
     /// Whether a write at `place` would become part of the last edit.
