@@ -31,6 +31,8 @@ const LINGER_TIME: Duration = Duration::from_micros(100);
 /// it is only tried now and then.
 const MISSES_MAX: u32 = 3;
 const REQUESTS_PER_TRIAL: u32 = 16;
+/// After a small write, the next is nearly certain to come, even if its caller is slow to wake.
+const STREAM_LINGER_TIME: Duration = Duration::from_micros(400);
 /// A keeper that takes longer to spool one request is frozen.
 const COLLECTING_TIME_MAX: Duration = Duration::from_millis(250);
 const RETRY_PAUSE: Duration = Duration::from_micros(100);
@@ -79,19 +81,20 @@ pub(crate) fn start(
 
 fn serve(reader: &Mutex<Reader>, server: &Baton<Rc<Server>>) -> Errno {
     loop {
-        let mut turn = reader.lock().unwrap_or_else(PoisonError::into_inner);
+        let (mut turn, mut is_streaming) = (reader.lock().unwrap_or_else(PoisonError::into_inner), false);
         loop {
-            let requests = match turn.next() {
+            let requests = match turn.next(is_streaming) {
                 Ok(requests) => requests,
                 Err(errno) => return errno,
             };
             let has_bulk = requests.iter().any(|taken| is_bulk(&taken.request));
+            is_streaming = requests.iter().all(|taken| is_programs_write(&taken.request));
             let hand_over =
                 |server: &Rc<Server>, _: &_| requests.into_iter().for_each(|taken| server.receive(taken));
             if has_bulk {
                 break server.leave(hand_over);
             }
-            server.post(hand_over);
+            if is_streaming { server.cut_in(hand_over) } else { server.post(hand_over) }
         }
         drop(turn);
         server.enter(|_, _| ());
@@ -103,14 +106,25 @@ fn is_bulk(request: &Request) -> bool {
         && request.peek().is_some_and(|ReadIn { size, .. }| size >= BULK_BYTES_MIN)
 }
 
+fn is_programs_write(request: &Request) -> bool {
+    request.header.opcode == op::WRITE && !request.is_write_back()
+}
+
 impl Reader {
-    fn next(&mut self) -> Result<Vec<Taken>, Errno> {
+    fn next(&mut self, is_streaming: bool) -> Result<Vec<Taken>, Errno> {
         // A request that is there already says nothing of whether lingering pays.
         if let Some(requests) = self.take()? {
             return Ok(requests);
         }
         let lingers = self.misses < MISSES_MAX || self.misses.is_multiple_of(REQUESTS_PER_TRIAL);
         let began = Instant::now();
+        // This is never given up, so it must yield: the caller may have been woken on this very core.
+        while is_streaming && began.elapsed() < STREAM_LINGER_TIME {
+            thread::yield_now();
+            if let Some(requests) = self.take()? {
+                return Ok(requests);
+            }
+        }
         // It does not yield: a busy machine would keep the core for milliseconds.
         while lingers && began.elapsed() < LINGER_TIME {
             if let Some(requests) = self.take()? {

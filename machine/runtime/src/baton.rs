@@ -29,6 +29,8 @@ use crate::lock::Lock;
 const NOTES_MAX: usize = 256;
 /// A thread has a job of its own, so it takes the baton back for others' notes only so often.
 const ROUNDS_FOR_OTHERS_MAX: usize = 4;
+/// Longer than nearly every turn.
+const CUT_IN_TIME_MAX: Duration = Duration::from_micros(300);
 /// Turns that hold the mutex for at least this long are metered.
 const LONG_TURN: Duration = Duration::from_millis(1);
 
@@ -47,6 +49,13 @@ pub fn defer(work: impl FnOnce() + Send + 'static) {
     } else {
         work();
     }
+}
+
+fn deferring<R>(turns: impl FnOnce() -> R) -> R {
+    DEFERRED.set(Some(Vec::new()));
+    let result = turns();
+    DEFERRED.take().into_iter().flatten().for_each(|work| work());
+    result
 }
 
 fn is_held() -> bool {
@@ -104,8 +113,15 @@ impl Core {
     }
 
     fn turn_with<R>(&self, logic: MutexGuard<Logic>, work: impl FnOnce(&Host) -> R) -> R {
-        DEFERRED.set(Some(Vec::new()));
-        let result = self.run(logic, work);
+        deferring(|| {
+            let result = self.run(logic, work);
+            self.see_to_notes();
+            result
+        })
+    }
+
+    /// Follows each turn.
+    fn see_to_notes(&self) {
         for round in (0..=ROUNDS_FOR_OTHERS_MAX).take_while(|_| !self.notes().is_empty()) {
             match self.logic.wait().try_take() {
                 None => break,
@@ -113,8 +129,6 @@ impl Core {
                 Some(logic) => self.run(logic, |_| ()),
             }
         }
-        DEFERRED.take().into_iter().flatten().for_each(|work| work());
-        result
     }
 
     fn run<R>(&self, mut logic: MutexGuard<Logic>, work: impl FnOnce(&Host) -> R) -> R {
@@ -232,6 +246,20 @@ impl<T> Baton<T> {
         self.0.core.turn_or_leave(move |host| baton.with_state(host, work));
     }
 
+    /// Like [`post`](Self::post), for an event whose sender is waiting to send the next. It watches for the baton for a
+    /// moment, since the holder would answer only after its own system calls. And it answers before it sees to any notes.
+    pub fn cut_in(&self, work: impl FnOnce(&T, &Host) + Send + 'static) {
+        let (core, began) = (&self.0.core, clock::now());
+        while clock::now() - began < CUT_IN_TIME_MAX {
+            if let Some(logic) = core.logic.wait().try_take() {
+                deferring(|| core.run(logic, |host| self.with_state(host, work)));
+                return deferring(|| core.see_to_notes());
+            }
+            thread::yield_now();
+        }
+        self.post(work)
+    }
+
     /// Leaves `work` for the start of the next turn, on whichever thread. The caller must see to it that one comes,
     /// and must bound how much it leaves.
     pub fn leave(&self, work: impl FnOnce(&T, &Host) + Send + 'static) {
@@ -324,7 +352,8 @@ mod tests {
                     for burst in (0..20_000).collect::<Vec<_>>().chunks(4) {
                         for &number in burst {
                             let sender = sender.clone();
-                            baton.post(move |(), _| sender.send(number).unwrap());
+                            let send = move |(): &(), _: &Host| sender.send(number).unwrap();
+                            if number % 3 == 0 { baton.cut_in(send) } else { baton.post(send) }
                         }
                         assert!(done.iter().take(burst.len()).eq(burst.iter().copied()));
                     }
