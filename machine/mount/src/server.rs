@@ -9,7 +9,8 @@ use std::sync::atomic::Ordering::SeqCst;
 use std::task::Poll;
 
 use futures::future::{Either, select};
-use larkfs_host::Host;
+use larkfs_base::KIB;
+use larkfs_host::{Host, Lane};
 use larkfs_runtime::defer;
 use rustix::io::Errno;
 
@@ -20,6 +21,9 @@ use crate::patience::Patience;
 use crate::shared::Slot;
 use crate::wire::abi::{InterruptIn, op};
 use crate::wire::{Reply, Request};
+
+/// Copying this much takes several times as long as waking another thread does.
+const LONG_REPLY_BYTES_MIN: usize = 256 * KIB;
 
 /// A request that the node holds.
 pub(crate) struct Taken {
@@ -64,11 +68,15 @@ impl Server {
             false => self.calls.call(request.clone(), &patience),
         };
         if let Poll::Ready(result) = futures::poll!(&mut call) {
-            return self.reply(&taken, lapses, result);
+            return defer(self.reply(&taken, lapses, result));
         }
         match select(&mut call, pin!(patience.run_out(&self.host, request))).await {
-            Either::Left((result, _)) => return self.reply(&taken, lapses, result),
-            Either::Right(_) => self.reply(&taken, lapses, Err(Errno::INTR.into())),
+            // This is probably the thread that receives from the network, which has no time to copy it.
+            Either::Left((Ok(reply), _)) if reply.len() >= LONG_REPLY_BYTES_MIN => {
+                return drop(self.host.blocking(Lane::Compute, self.reply(&taken, lapses, Ok(reply))));
+            }
+            Either::Left((result, _)) => return defer(self.reply(&taken, lapses, result)),
+            Either::Right(_) => defer(self.reply(&taken, lapses, Err(Errno::INTR.into()))),
         }
         // A killed program's locks are still released.
         if request.header.opcode == op::FLUSH {
@@ -76,12 +84,13 @@ impl Server {
         }
     }
 
-    /// A fill is done again if there has been a lapse since it began, however late that comes.
-    fn reply(&self, &Taken { ref request, slot, .. }: &Taken, lapses: u64, result: Result<Reply>) {
+    /// Returns what writes it. A fill is done again if there has been a lapse since it began, however late that comes.
+    fn reply(&self, taken: &Taken, lapses: u64, result: Result<Reply>) -> impl FnOnce() + Send + use<> {
+        let (request, slot) = (&taken.request, taken.slot);
         let (unique, reply) = (request.header.unique, result.map_err(|failure| failure.0));
         let (connection, fills) = (self.connection.clone(), reply.is_ok() && request.is_fill());
         self.unanswered.borrow_mut().remove(&unique);
-        defer(move || {
+        move || {
             let Connection { device, shared, nodes_bell, .. } = &*connection;
             // The keeper may spoil the header of another request, which has just been given the same slot.
             loop {
@@ -97,6 +106,6 @@ impl Server {
                     return shared.slots.free(slot);
                 }
             }
-        });
+        }
     }
 }
