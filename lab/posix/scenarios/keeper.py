@@ -179,6 +179,22 @@ def a_stop_saves_everything_and_open_files_work_again_after_the_next_start(a, b,
 
 
 @scenario
+def a_planned_restart_tears_no_append(a, b, *_):
+    begin = "log = os.open('records', O_RDWR | O_CREAT | O_APPEND)"
+    with Actor(a, begin) as other, Actor(b, begin) as job:
+        for writer, letter in (other, "a"), (job, "b"):
+            writer.begins(f"while not Path('enough').exists(): os.write(log, b'{letter}' * 4999 + b'.')", is_question=False)
+        for _ in range(3):
+            time.sleep(0.2), os.kill(fault("none", 1), signal.SIGUSR2)
+            eventually(lambda: not fault("none", 1))
+            fault("restart", 1)
+        (a / "enough").touch()
+        equal((other.answer(), job.answer()), (None, None))
+    equal(set((a / "records").read_bytes().split(b".")), {b"a" * 4999, b"b" * 4999, b""})
+    (a / "records").unlink()
+
+
+@scenario
 def a_planned_restart_only_delays_a_program_that_is_writing(a, b, *_):
     with Actor(b, "log, count = os.open('log', O_WRONLY | O_CREAT), 0", "import time") as job:
         loop = "while not Path('over').exists(): count += os.write(log, b'x'); time.sleep(0.001)"

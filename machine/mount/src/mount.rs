@@ -28,6 +28,7 @@ use crate::link::{Link, keep_keeper};
 use crate::linux::Linux;
 use crate::server::Server;
 use crate::shared::{Holder, NEVER, Slot};
+use crate::wire::Request;
 use crate::wire::abi::feature;
 use crate::{MountError, mount_point, readers, table};
 
@@ -220,10 +221,24 @@ impl Logic {
         let shared = self.connection.shared;
         shared.last_stopping.store(shared.nodes.load(SeqCst), SeqCst);
         let is_under_way = |slot: &Slot| {
-            matches!(slot.holder(), Holder::Node(_)) && slot.request().is_some_and(|it| it.is_change())
+            (matches!(slot.holder(), Holder::Node(_)) || slot.is_admitted())
+                && slot.request().is_some_and(|it| it.is_change())
         };
         let give_up_at = self.host.now() + CHANGE_TIME_MAX;
-        while shared.slots.in_use().any(is_under_way) && self.host.now() < give_up_at {
+        while let split = self.vfs.get().map(|vfs| vfs.amid_appends()).unwrap_or_default()
+            && (!split.is_empty() || shared.slots.in_use().any(is_under_way))
+            && self.host.now() < give_up_at
+        {
+            // The next process would put the rest of an append behind other machines' records.
+            let is_rest = |it: Request| it.is_change() && split.contains(&it.vnode());
+            for slot in shared
+                .slots
+                .in_use()
+                .filter(|it| it.holder() == Holder::Spool && it.request().is_some_and(is_rest))
+            {
+                shared.slots.admit(slot);
+                self.connection.nodes_bell.ring();
+            }
             self.host.sleep(LOOK_INTERVAL).await;
         }
         self.suspend().await;

@@ -185,6 +185,7 @@ impl Reader {
 
     fn is_for_successor(&self, slot: &Slot) -> bool {
         Holder::Node(self.connection.shared.last_stopping.load(SeqCst)) == self.me
+            && !slot.is_admitted()
             && slot.request().is_some_and(|it| it.is_change())
     }
 

@@ -24,6 +24,7 @@ const SLOTS_MAX: usize = 1 << 17;
 
 const IS_UNTOUCHED: u32 = 1 << 0;
 const IS_BEING_FILLED: u32 = 1 << 1;
+const IS_ADMITTED: u32 = 1 << 2;
 
 #[derive(Clone, Copy, PartialEq, Eq)]
 pub(crate) enum Holder {
@@ -119,6 +120,12 @@ impl Slots {
         }
     }
 
+    /// Has a stopping node carry out a change in the spool after all.
+    pub fn admit(&self, slot: &Slot) {
+        slot.flags.fetch_or(IS_ADMITTED, SeqCst);
+        self.spoolings.fetch_add(1, SeqCst);
+    }
+
     /// Spools all that a process held when it died.
     pub fn spool_orphans(&self, is_dead: impl Fn(Holder) -> bool) {
         let held = self.in_use().map(|slot| (slot, slot.holder()));
@@ -192,6 +199,10 @@ impl Slot {
 
     pub fn is_untouched(&self) -> bool {
         self.flags.load(SeqCst) & IS_UNTOUCHED != 0
+    }
+
+    pub fn is_admitted(&self) -> bool {
+        self.flags.load(SeqCst) & IS_ADMITTED != 0
     }
 
     /// Whether the keeper has answered it. It must still be carried out.
