@@ -223,6 +223,11 @@ impl Kernel for Linux {
             .boxed_local()
     }
 
+    /// No input is direct here, so no page can change after its drop.
+    fn keep_pages(&self, _: Vnode, _: Vec<u64>) -> Finished<Option<Rc<dyn larkfs_vfs::KeptPages>>> {
+        Box::pin(async { None })
+    }
+
     fn process_of(&self, thread: u32) -> Option<u32> {
         Some(thread)
     }

@@ -3,12 +3,14 @@
 pub(crate) mod caches;
 pub(crate) mod callers;
 mod errands;
+mod kept_pages;
 mod prober;
 
 use std::cell::Cell;
 use std::io;
 use std::ops::Range;
 use std::os::fd::{AsFd, OwnedFd};
+use std::rc::Rc;
 use std::sync::Arc;
 
 use futures::FutureExt;
@@ -17,12 +19,14 @@ use futures::future::{Shared, select};
 use larkfs_host::Host;
 use larkfs_runtime::Baton;
 use larkfs_vfs::{
-    Abilities, Caller, ErrandId, Finished, Kernel, KernelCopy, Name, Origin, Protections, SystemCall, Vnode,
+    Abilities, Caller, ErrandId, Finished, KeptPages, Kernel, KernelCopy, Name, Origin, Protections,
+    SystemCall, Vnode,
 };
 use rustix::fs::OFlags;
 use rustix::thread::{CapabilitySet, capabilities};
 
 pub use self::errands::Errands;
+use self::kept_pages::{Kept, Pipe};
 
 pub struct Linux {
     host: Host,
@@ -125,6 +129,13 @@ impl Kernel for Linux {
     fn has_page(&self, vnode: Vnode, offset: u64) -> Finished<bool> {
         let errands = self.errands.clone();
         self.with_file(vnode, move |file| errands.has_page(file.as_fd(), offset).unwrap_or(false))
+    }
+
+    fn keep_pages(&self, vnode: Vnode, offsets: Vec<u64>) -> Finished<Option<Rc<dyn KeptPages>>> {
+        let errands = self.errands.clone();
+        self.with_file(vnode, move |file| Some(Kept(errands, Some(Pipe::fill(file, &offsets).ok()?.into()))))
+            .map(|kept| Some(Rc::new(kept?) as _))
+            .boxed_local()
     }
 
     fn expire_names(&self, vnodes: Vec<Vnode>) -> Finished {

@@ -238,6 +238,13 @@ impl Vfs {
                 };
                 self.check_readable(fh.handle()).map(|()| bytes)
             }
+            // A witness that has been reclaimed. Its fill would wait for the sweep, and that is waiting for it.
+            ReadInto::Pages
+                if fh == Fh::OF_ERRANDS
+                    && self.pages.of(vnode).is_some_and(|it| it.writing.witnesses.are_being_called()) =>
+            {
+                Err(Error::Interrupted)
+            }
             ReadInto::Pages => {
                 let lent =
                     self.pages.of(vnode).filter(|_| fh == Fh::OF_ERRANDS).and_then(|it| it.any_handle());

@@ -6,8 +6,10 @@
 //! `sendfile` and `splice` go round it.
 
 use std::ops::Range;
+use std::rc::Rc;
 
 use futures::future::LocalBoxFuture;
+use larkfs_base::Bytes;
 use larkfs_fs::{Caller, Name};
 
 use crate::ids::{ErrandId, Vnode};
@@ -74,6 +76,12 @@ pub struct Abilities {
     pub advances_direct_files: bool,
 }
 
+/// See [`Kernel::keep_pages`].
+pub trait KeptPages {
+    /// What each of them holds now, by its offset.
+    fn read(&self) -> Finished<Vec<(u64, Bytes)>>;
+}
+
 /// No method calls back into [`Vfs`](crate::Vfs) before it returns. Those that are no notices open their vnode by handle,
 /// and so also have the effect of [`Kernel::expire_names`] on it.
 pub trait Kernel {
@@ -101,6 +109,9 @@ pub trait Kernel {
 
     /// Opens the file, for `mincore`. Returns whether the page at `offset` is there and has been filled.
     fn has_page(&self, vnode: Vnode, offset: u64) -> Finished<bool>;
+
+    /// Opens the file, and splices the pages at `offsets` into a pipe. It may leave some out.
+    fn keep_pages(&self, vnode: Vnode, offsets: Vec<u64>) -> Finished<Option<Rc<dyn KeptPages>>>;
 
     /// `open_by_handle_at` with `O_PATH`, for each vnode. That ends the timeout of the name that the kernel has most
     /// lately added for it. It sends no request, and takes no lock.

@@ -60,7 +60,7 @@ mod writes;
 pub use error::{Error, Result};
 pub use ids::{ErrandId, Fh, Vnode};
 pub use keeper::Keeper;
-pub use kernel::{Abilities, Finished, Kernel, KernelCopy, Protections, SystemCall};
+pub use kernel::{Abilities, Finished, KeptPages, Kernel, KernelCopy, Protections, SystemCall};
 pub use larkfs_fs::{
     Attr, Caller, Capability, DirEntry, Kind, Load, MappedIds, Name, Seek, Usage, XattrMode,
 };

@@ -220,6 +220,7 @@ impl FilePages {
         self.note_present(&asked);
         widen(&mut self.extent.borrow_mut().filled, &asked);
         self.writing.originals.unpin();
+        self.writing.witnesses.note_fill(&asked);
         self.extent.borrow_mut().refilled.iter_mut().for_each(|refilled| widen(refilled, &asked));
         if end < asked.end {
             self.padding.note_fill(end..asked.end);

@@ -12,6 +12,7 @@
 //! | `pauses` | Taking the inode's lock, so that a token goes between two calls. |
 //! | `stores`, `originals` | Stores to mappings, and what their pages held before. |
 //! | `partings` | Dropping what can be dropped, while dirty pages wait for another machine. |
+//! | `witnesses` | Noticing direct input that has gone into a dropped page. |
 
 mod appends;
 mod closes;
@@ -20,6 +21,7 @@ mod originals;
 mod partings;
 mod pauses;
 mod stores;
+mod witnesses;
 
 use std::cell::RefCell;
 use std::collections::BTreeMap;
@@ -42,6 +44,7 @@ use self::holes::Clearing;
 use self::originals::Originals;
 use self::pauses::Pauses;
 use self::stores::Stores;
+use self::witnesses::Witnesses;
 use crate::error::{Error, Result};
 use crate::ids::{Fh, Vnode};
 use crate::kernel::SystemCall;
@@ -78,6 +81,7 @@ pub(crate) struct Writing {
     pub originals: Originals,
     pauses: Pauses,
     pub stores: Stores,
+    pub witnesses: Witnesses,
 }
 
 /// The bytes of each user's unanswered writes. The node cannot leave them in the kernel, whose one queue would stop.
@@ -261,6 +265,7 @@ impl Vfs {
         }
         let pages = self.pages.of(vnode).ok_or(Error::Unusable)?;
         let _locked = (pages.writing.former_ends.begin_request(), pages.writing.pauses.idle());
+        self.hear_witnesses(&pages).await;
         Ok(self.client.fsync(self.handle_after_stores(vnode, fh).await).await?)
     }
 
@@ -269,6 +274,7 @@ impl Vfs {
         let Some(pages) = self.pages.of(vnode).filter(|_| fh != Fh::OF_ERRANDS) else { return Ok(()) };
         self.note_close(&pages, fh);
         pages.writing.closes.note(fh, origin.thread);
+        self.hear_witnesses(&pages).await;
         let owner = LockOwner { family: LockFamily::Fcntl, id: lock_owner };
         let flushed = self.client.flush(self.handle_after_stores(vnode, fh).await, Some(owner));
         futures::join!(self.announce_lingering(&pages), flushed).1?;

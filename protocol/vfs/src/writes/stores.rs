@@ -114,10 +114,12 @@ impl Stores {
     pub(super) fn ignore(pages: &FilePages, bytes: Range<u64>) -> impl Drop {
         let ignored = &pages.writing.stores.ignored;
         ignored.borrow_mut().push(bytes.clone());
+        pages.writing.witnesses.forget(&bytes);
         scopeguard::guard((), move |()| ignored.borrow_mut().retain(|it| *it != bytes))
     }
 
     pub(super) fn begin_truncation(pages: &FilePages) -> impl Drop {
+        pages.writing.witnesses.forget(&WHOLE_FILE);
         pages.writing.stores.is_truncating.set(true);
         pages.writing.stores.changed.notify();
         scopeguard::guard(&pages.writing.stores, |stores| {
@@ -153,6 +155,7 @@ impl Vfs {
             stores.unanswered.borrow_mut().remove(&number);
             stores.count(&stores.answered);
         }
+        pages.writing.witnesses.note_write_back(offset, &data);
         if !stores.have_come() {
             self.note_stored_to(&pages, false);
         }
@@ -294,15 +297,19 @@ impl Vfs {
         pages: &Rc<FilePages>,
         bytes: Range<u64>,
     ) -> impl Future<Output = ()> + use<> {
-        if pages.may_have_stores() && bytes == WHOLE_FILE {
-            // The sweep would write them one at a time.
-            drop(self.kernel.write_pages(pages.vnode(), false));
-        }
+        let has_witnesses = pages.may_have_stores() && bytes == WHOLE_FILE;
         let (vfs, pages, swept) = (self.shared(), pages.clone(), pages.sweep(bytes));
         async move {
-            swept.await;
-            if pages.may_have_stores() {
-                vfs.collect_write_backs(&pages.writing.stores).await;
+            let collected = async {
+                swept.await;
+                if pages.may_have_stores() {
+                    vfs.collect_write_backs(&pages.writing.stores).await;
+                }
+            };
+            if has_witnesses {
+                Box::pin(vfs.with_witnesses(&pages, collected)).await
+            } else {
+                collected.await
             }
         }
     }

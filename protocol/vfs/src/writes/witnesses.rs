@@ -1,0 +1,131 @@
+//! Noticing direct input that has gone into a dropped page.
+//!
+//! A direct read pins its buffer, which may be a mapping. Linux drops such a page like any other, and the input then lands in
+//! memory that is no part of the file. Pinning a page makes it dirty. So those that have been written back are kept for a
+//! while after a sweep, as **witnesses**. If one of them changes, the file is fenced.
+
+use std::cell::{Cell, RefCell};
+use std::collections::{BTreeMap, VecDeque};
+use std::ops::Range;
+use std::rc::Rc;
+use std::time::Duration;
+
+use crc_fast::crc32_iscsi;
+
+use super::Turns;
+use crate::kernel::KeptPages;
+use crate::pages::{FilePages, PAGE_BYTES};
+use crate::settling::PATIENCE;
+use crate::vfs::Vfs;
+
+/// Of each sweep, the last so many. A read goes from the start of its buffer to the end.
+const PAGES_MAX: usize = 4096;
+const SWEEPS_MAX: usize = 4;
+const KEPT_FOR: Duration = Duration::from_secs(5);
+
+/// The length and checksum of each page's last write-back, by its offset.
+type Checksums = BTreeMap<u64, (usize, u32)>;
+
+#[derive(Default)]
+pub(crate) struct Witnesses {
+    /// Since the last sweep.
+    written: RefCell<Checksums>,
+    /// Those of the sweep that is under way.
+    called: RefCell<Option<Rc<dyn KeptPages>>>,
+    dropped: RefCell<VecDeque<(Rc<dyn KeptPages>, Checksums)>>,
+    are_being_called: Cell<bool>,
+    sweeps: Cell<u64>,
+    turn: Turns,
+}
+
+impl Witnesses {
+    pub(super) fn note_write_back(&self, offset: u64, data: &[u8]) {
+        let (mut written, page) = (self.written.borrow_mut(), PAGE_BYTES as usize);
+        written.extend((offset..).step_by(page).zip(data.chunks(page).map(|it| (it.len(), crc32_iscsi(it)))));
+        while written.len() > PAGES_MAX {
+            written.pop_first();
+        }
+    }
+
+    pub fn are_being_called(&self) -> bool {
+        self.are_being_called.get()
+    }
+
+    pub fn note_fill(&self, bytes: &Range<u64>) {
+        self.written.borrow_mut().extract_if(bytes.clone(), |_, _| true).for_each(drop);
+    }
+
+    /// The kernel changes these bytes of its pages without making them dirty.
+    pub(super) fn forget(&self, bytes: &Range<u64>) {
+        let pages = bytes.start - bytes.start % PAGE_BYTES..bytes.end;
+        let (mut written, mut dropped) = (self.written.borrow_mut(), self.dropped.borrow_mut());
+        for checksums in dropped.iter_mut().map(|(_, checksums)| checksums).chain([&mut *written]) {
+            checksums.extract_if(pages.clone(), |_, _| true).for_each(drop);
+        }
+    }
+}
+
+impl Vfs {
+    /// `sweep` drops all of the file's pages, and collects their write-backs.
+    pub(super) async fn with_witnesses(&self, pages: &Rc<FilePages>, sweep: impl Future<Output = ()>) {
+        let (witnesses, vnode) = (&pages.writing.witnesses, pages.vnode());
+        let (turn, sweeps) = (witnesses.turn.take().await, witnesses.sweeps.get());
+        let call = async {
+            // Or the sweep would write them one at a time.
+            self.kernel.write_pages(vnode, false).await;
+            self.kernel.catch_up().await;
+            let offsets = Vec::from_iter(witnesses.written.borrow().keys().copied());
+            if !offsets.is_empty() && witnesses.called.borrow().is_none() && self.lapses.deadline().is_some()
+            {
+                witnesses.are_being_called.set(true);
+                scopeguard::defer!(witnesses.are_being_called.set(false));
+                let kept = self.kernel.keep_pages(vnode, offsets).await;
+                witnesses.called.replace(kept.filter(|_| witnesses.sweeps.get() == sweeps));
+            }
+        };
+        let _or_there_are_none = self.host.timeout(PATIENCE, call).await;
+        drop(turn);
+        sweep.await;
+        if witnesses.sweeps.get() != sweeps {
+            return;
+        }
+        witnesses.sweeps.set(sweeps + 1);
+        let checksums = witnesses.written.take();
+        // Pages that have outlasted another machine's truncation may have been cleared.
+        if let Some(kept) = witnesses.called.take().filter(|_| !pages.writing.originals.are_pinned()) {
+            let (vfs, pages, mut dropped) = (self.shared(), pages.clone(), witnesses.dropped.borrow_mut());
+            let this = Rc::downgrade(&kept);
+            dropped.push_front((kept, checksums));
+            dropped.truncate(SWEEPS_MAX);
+            self.host.spawn(async move {
+                vfs.host.sleep(KEPT_FOR).await;
+                if let Some(this) = this.upgrade() {
+                    vfs.hear_witnesses(&pages).await;
+                    pages.writing.witnesses.dropped.borrow_mut().retain(|(it, _)| !Rc::ptr_eq(it, &this));
+                }
+            });
+        }
+    }
+
+    /// Comes before a program is told that its stores are saved.
+    pub(super) async fn hear_witnesses(&self, pages: &FilePages) {
+        let dropped = &pages.writing.witnesses.dropped;
+        let all = Vec::from_iter(dropped.borrow().iter().map(|(kept, _)| kept.clone()));
+        for kept in all {
+            let present = kept.read().await;
+            let has_changed = |checksums: &Checksums| {
+                present.iter().any(|(offset, page)| {
+                    checksums
+                        .get(offset)
+                        .is_some_and(|&(len, sum)| page.get(..len).is_some_and(|it| crc32_iscsi(it) != sum))
+                })
+            };
+            if dropped.borrow().iter().any(|(it, checksums)| Rc::ptr_eq(it, &kept) && has_changed(checksums))
+            {
+                tracing::warn!(ino = %pages.vnode().ino(), "a direct read has gone into pages of a mapping that had been dropped");
+                dropped.take();
+                return self.client.lose_stores(pages.vnode().ino());
+            }
+        }
+    }
+}
