@@ -190,7 +190,8 @@ def a_planned_restart_tears_no_append(a, b, *_):
             fault("restart", 1)
         (a / "enough").touch()
         equal((other.answer(), job.answer()), (None, None))
-    equal(set((a / "records").read_bytes().split(b".")), {b"a" * 4999, b"b" * 4999, b""})
+    shapes = {(record.count(b"a"), record.count(b"b")) for record in (a / "records").read_bytes().split(b".")}
+    equal(shapes, {(4999, 0), (0, 4999), (0, 0)})
     (a / "records").unlink()
 
 

@@ -151,7 +151,7 @@ impl Writer {
         let edit = Edit::Put(place, data.into());
         if saving == Saving::Now
             || ends_commit
-            || if is_piece { self.is_stopping() } else { !self.may_buffer() }
+            || if is_piece { self.is_stopping() && saving != Saving::WithNext } else { !self.may_buffer() }
         {
             self.traffic.count("client_written_bytes", file.ino, edit.bytes());
             self.commit_or_take_back(&file, Call::default(), opened.user, [edit], room, revoke).await?;
@@ -179,7 +179,7 @@ impl Writer {
         Ok(())
     }
 
-    /// From then on every write is saved before it is answered, and leaves no mark behind.
+    /// From then on every write is saved before its last piece is answered, and leaves no mark behind.
     pub fn is_stopping(&self) -> bool {
         self.dirty.is_stopping.get()
     }
