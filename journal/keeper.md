@@ -30,7 +30,7 @@ the request's *interrupt* succeeds only while it is pending, and changes nothing
 Rules about write-backs need requests in the kernel's order. With four threads in `read`, as before, that took a protocol of its own. Now one thread reads at a time,
 and gives its place up only before a request of 128 KiB or more.
 
-The keeper answers write-backs itself, or a dirty page could not be dropped. My first plan had a separate thread adopt the spool. That loses data: a reader that is frozen just after reading a write-back is overtaken
+The keeper answers write-backs itself, [all but one](dirty-pages.md), or a dirty page could not be dropped. My first plan had a separate thread adopt the spool. That loses data: a reader that is frozen just after reading a write-back is overtaken
 by the `RELEASE` that the keeper's answer led to. So the reader takes the spool, and sorts its own request into it.
 
 ## What the wire costs
@@ -128,12 +128,9 @@ Where no keeper is left, the new mount goes on top of the dead one, and at most 
 ## What is left
 - **A hang with many dirty pages.** In `keeper.py`, `many_dirty_pages_do_not_keep_the_page_behind_them_in_sight` hung in 3 of 16 runs, once at c158f1a4 and twice at 496b0809. The program waited for a fill, one of the node's own drops
   for a page, and the node's own `fsync` for its answer. The cause is unknown.
-- **Sharing the node's memory with the errands can deadlock the node, with no fault.** `caches::has_page` maps a file to call `mincore`. Its `munmap` waits for that file's write-backs while it holds the lock of the
-  address space, which the node's reader then needs. `lab/bugs/run saves_beside_endless_stores` shows it. That call needs a process with its own memory, as the design had said.
 - **One more `copy_file_range` has returned 0 at an old end** under stress, 2 s after its node's pause ended and 1 s after another node was killed (seed 1474919906). The cause is unknown. The bar
   now also waits until the managers have the node down for each open file's size, but nothing shows that this was it.
 - **Sleep.** `before-sleep` is a lapse. A program that then waits for a page cannot be frozen, so by the kernel's source a machine that is busy on larkfs will refuse to sleep. No real sleep was tried.
-- **An exit during a lapse** does not wait for the stores of a mapping whose descriptor is closed, since the keeper has answered their write-backs. Holding one back would need a blocked thread for each of its pages.
 - **An upgrade breaks open files,** because only the same build can read the shared memory.
 - **A sweep that the node's own truncation blocks** cannot finish, if the node has read that request and then frozen (L14).
 

@@ -86,11 +86,8 @@ The outside checker and the scripts then found two more.
 - **A clean stop left marks** on files that were open `O_RDWR`. It now drops their pages, after which the marks can go. A later fill marks the file again.
 
 ## What is left
-- **A node can deadlock with no fault** (`lab/bugs/run saves_beside_endless_stores`, four runs of four). The first guess was that parting commits waited for each other's room. The kernel's stacks show otherwise:
-  the `munmap` in `has_page` waits for the file's write-backs while it locks the memory that errands share with the node, and so the node cannot read them. That probe needs an address space of its own.
 - **B9.** No request says whether a page has been stored to. So a file that a dead machine had open `O_RDWR`, or had written and not closed, replaces no other until it is touched, and fails one `fsync` elsewhere.
   That trigger is wider than the old client's, which needed a mapping. But only a `rename` that replaces a file is now refused.
-- **L49.** A write that outlasts its descriptor's `close` can no longer land on a save, and leaves a mark if it is lost. But Linux sends nothing that an exit waits for after it.
 - **W19.** After a refused `rename`, the node refuses for ten seconds to empty the target while the part is open. That stops `shutil.move`. A plain `cp` of the part is a read like any other, and by the contract a part can be moved to a free name.
 
 ## The old client's tests

@@ -20,10 +20,7 @@ A written-back page is compared with what the client would read, so no copy is k
 Another machine's parting commit had changed the file before this machine's pages had gone, so their old bytes passed for stores. The prototype had a whole copy of each file, and could not show this.
 The checker on real nodes then found the other half: a mapping showed an old byte 28 ms after another machine's `close`.
 
-So a parting commit now waits for the other machines' sweeps. Those answer their write-backs at once meanwhile, or two machines would wait for each other.
-Only a truncation, or a lack of room in the buffer, can still block a sweep. After 250 ms of that the file's extents are pinned (`writes/originals.rs`), and the commit goes ahead. The pages that are left can then be stale until the truncation returns.
-With stores and truncations on two machines, 49% of loads were old (W2). **Halving the range of the stuck drop did not cure that:** 44% still are.
-The cause is not known, and `drop_round_dirty_pages` should go unless it proves to be needed.
+So a parting commit waits for the other machines' sweeps. At first those answered their write-backs at once meanwhile, which let exits go early. [dirty-pages.md](dirty-pages.md) has what replaced that.
 
 The model also found a hang. A file's last handle went during a sweep, and the file was opened again. The sweep belonged to the old record, and so could not go round the new one's fill.
 
@@ -88,14 +85,10 @@ Reads of a busy file are still direct, and so still have the bug.
 | | Why |
 |---|---|
 | `syncfs` saves only where Linux offers `FUSE_HAS_SYNCFS`. The 7.3 that was tested does not, so that path has not run. | A `fuseblk` mount gets the request from 6.18, but needs a block device and changes the mount's type. Keeping a hidden page dirty would work only from 6.16. Older kernels wait for nothing that a server can hold. |
-| A job that has closed its descriptor can exit during a lapse with its stores unsaved (L12). | Its pages must go at the deadline, and an exit waits only for pages. The file's mark keeps it from replacing another. |
 | An append that is begun while its node is away lands in the right place, but leaves the position at the kernel's old size (W3). | Linux sets it before it asks, and no answer changes it. |
 | A store into a hole is lost if it is made before the punch returns (L33), and many readers can keep a wide punch from ending (H20). | Linux removes the pages after the answer, and waits for any fill that is held back. Refusing punches beside other writable handles would harm more programs. |
-| Direct input into a mapping is lost if its pages are dropped meanwhile (L13). | Linux does not say that a page is pinned. A plain `read` of a file that another machine is writing is direct too. |
 | A killed program waits behind a live one's call on a node that is away (H12). | It waits for the inode's lock, where no request is sent. |
 | Over 512 MiB of one user's waiting writes give `ENOMEM` (S8). | A request cannot be left in the kernel without stopping all others. |
 | A crash with unsaved stores can leave a program waiting for LMDB's mutex, which keeps the database from everybody until it is killed (L37). | The holder gets `SIGBUS`, and Linux cannot wake the waiter through a page that is not there. This cause is inferred. |
 | A lengthening beside a slow fill and a store can zero another machine's save (L31), with `max_background` set to 0. | Waiting longer for the call to end did not cure it, and the cause is not known. |
-| An exit does not wait for writes to a file that io_uring has opened with no descriptor (L29). | No `FLUSH` ever comes. Saving every asynchronous write at once would cure it, at a cost that was not measured. That is done only after a `close`. |
-| Two machines that fill one mapped file, with their descriptors closed, can exit before their stores are saved (L12, with no fault). | Probably because write-backs are answered early for another machine's parting commit. That trades a stale mapping for an early exit. |
 | Databases are still known by their locks (L10, L37). | Otherwise a second machine would damage them silently. |

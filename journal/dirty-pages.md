@@ -1,0 +1,63 @@
+# Dirty pages: an exit must wait, and no mapping may be stale
+
+## The problem
+A program that has closed its descriptor and stores to a mapping is never heard from again. Its `exit` or `munmap` waits for one thing only, from Linux 6.16: the answers to the file's write-backs.
+So a write-back must not be answered before it is saved. But a page cannot be dropped before its write-back is answered, and another machine's save waits for that drop.
+Two machines that store to one file thus wait for each other, and a node whose lease is ending cannot both hold its write-backs and empty its caches.
+
+The mount first let the mapping be stale for 28 ms, and then let the exit go early. `exits_side_by_side` and `exits_as_its_lease_lapses` showed the second. With truncations on both machines, 44% of loads were old all the same.
+
+| Option | Verdict |
+|---|---|
+| Only one machine at a time has pages that can become dirty. | Linux does not ask before a store, so every `O_RDWR` reader would need the Write token. Renders that open one file so would take turns. Not built. |
+| Answer early, and make the exit wait for something else. | There is nothing else. The inode is never dirty without the writeback cache, and a page past the end is not sent. |
+| Put the other machine's bytes into the page by `NOTIFY_STORE`. | It needs the page's lock, which the drop has. Not built. |
+| **Tell *durable* from *seen everywhere*, and hide the pages that cannot go.** | Chosen. |
+
+## The design
+- **A write-back is answered once it is durable.** A parting commit waits for the other machines' pages, but after 250 ms, or at once behind a truncation, only for those that are not dirty (`writes/partings.rs`).
+- **`close`, `fsync` and an unlock wait for the rest.** They ask for the Write token after a parting commit, and its grant waits for every page. No drop waits for those calls, so there is no cycle.
+- **A page can be hidden without being dropped.** A drop unmaps a page, locks it, and then waits for its write-back. A fault needs that lock. A program can map the page again between the first two steps, so a second drop follows, which unmaps it and waits for the lock.
+  That costs two threads for each page.
+- **In a lapse the keeper leaves one write-back of each such file unanswered,** its *anchor*, and hides those pages. An exit waits for all of a file's write-backs, so one is enough. The node answers it once the later ones are saved too.
+  The journal had thought that holding one back needed a thread for each page and so could not be done. It is at most 256 pages.
+
+The price is that such a program, even a killed one, ends only when its node is back. A write-back does not say who is waiting for it. That is a wait in place of a loss.
+
+## What failed
+- **Halving a stuck drop had not cured the stale loads.** It went round no waiting fill, so it soon had more than 16 stuck ranges and gave up. It also began while fills were still being served. Both were mended at once, so which of them mattered is not known.
+  Since then no load has been old. The programs in that test are slow, though: 2 to 12 truncations in a run, because most recalls wait 250 ms for an inode's lock that the kernel's own drop holds.
+- **A shortcut lost a store** at the second seed of the model. A machine whose pages were still pinned from an earlier parting answered the next at once, although a fill was on its way. It now waits for those fills first.
+
+## A probe that stopped the node
+`mincore` needs a mapping, and removing any mapping of a FUSE file waits for that file's write-backs with the address space locked. Errands share that with the node, which then could not read the write-backs (`saves_beside_endless_stores`, four runs of four).
+
+| Option | Verdict |
+|---|---|
+| `cachestat` | It needs Linux 6.5, and counts pages that have yet to be filled. |
+| A read that does not wait | FUSE refuses `RWF_NOWAIT`, and any other read waits for a locked page. |
+| Fork the node for each probe | It would copy the page tables of gigabytes. |
+| One helper with its own memory | One file's `munmap` would hold up the probes of all others. |
+| **Fork a small process at the start, and fork that for each probe** | Chosen. The probe answers, and then waits in its own exit. |
+
+## Direct input into a mapping (L13)
+Linux drops a pinned page like any other, and says nothing. Waiting for the pin would be a right answer, but only `POSIX_FADV_DONTNEED` respects pins, and it also spares every page that is mapped. No call unmaps without dropping.
+
+So the loss is noticed instead. Pinning makes a page dirty. Before a sweep, the last 16 MiB that have been written back are spliced into a pipe. For 5 s, each `fsync` and `close` compares them with the checksums of their last write-backs, and a difference fences the file.
+The checksum must be the write-back's and not one taken at the drop, or input that landed in between would be missed.
+
+## Writes that no `close` follows (L29, L49)
+An open through io_uring may never have a descriptor, so its asynchronous writes are saved one by one. That costs one look at the opener's `syscall`. Looking at the first write would have slowed all AIO.
+
+A write after a `close` proves that there is another descriptor, unless the call is older than the `close`. Saving the first call after every `close` would cost each shell redirection a commit. It is done only if another thread of the same process has closed.
+
+## Stopping
+A stopping node leaves new changes to its successor, unread. That had two faults, which the checker's clean stops found.
+- Six stops of twelve took 20 s. The node's own drop waited for a page that such a write had locked. Once the keeper has swept, the node now waits for no drop, and twelve stops took under 4 s each.
+- An append that the kernel had split was torn, in three planned restarts of three. Its first piece was saved, and the rest went to the successor. The node now finishes it.
+
+## What is left
+- **Anchors have 2,560 threads between them,** which is five of a full megabyte. Further files' write-backs are answered, and their exits do not wait (L12). So is an anchor that a truncation is waiting for.
+- **A mapping can be old for a moment after another machine's `munmap`, `exit` or truncation,** if both have stored to that page and over 32 pages are waiting. `sendfile` takes no lock, and so can read a hidden page (W2).
+- **A store that is waiting for a hidden page has its lock.** It gets the old page for an instant when the write-back is answered. This is reasoned, not seen.
+- **L13 gives `EIO` only if** the drop was the node's, of the whole file, the pages were among those 16 MiB, and the input has landed by the `fsync` or within 5 s. It is silent at a lapse, and after a resize or an `O_WRONLY` write on the same machine.
