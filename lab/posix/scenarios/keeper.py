@@ -183,7 +183,8 @@ def a_planned_restart_tears_no_append(a, b, *_):
     begin = "log = os.open('records', O_RDWR | O_CREAT | O_APPEND)"
     with Actor(a, begin) as other, Actor(b, begin) as job:
         for writer, letter in (other, "a"), (job, "b"):
-            writer.begins(f"while not Path('enough').exists(): os.write(log, b'{letter}' * 4999 + b'.')", is_question=False)
+            loop = f"while not Path('enough').exists(): os.write(log, b'{letter}' * 4999 + b'.')"
+            writer.begins(loop, is_question=False)
         for _ in range(3):
             time.sleep(0.2), os.kill(fault("none", 1), signal.SIGUSR2)
             eventually(lambda: not fault("none", 1))

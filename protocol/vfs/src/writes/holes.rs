@@ -41,7 +41,7 @@ pub struct AllocateMode {
 /// A hole whose caller may not have finished.
 pub(crate) struct Hole {
     caller: Origin,
-    bytes: Range<u64>,
+    pub bytes: Range<u64>,
     replaced: PinnedPages,
     grows: bool,
     is_answered: Cell<bool>,
@@ -99,6 +99,7 @@ impl Vfs {
         self.note_growth(vnode, if how.grow { range.end } else { 0 });
         if let Some(hole) = ScopeGuard::into_inner(failed) {
             hole.is_answered.set(true);
+            pages.writing.witnesses.forget(&hole.bytes);
             // Its request has the inode's lock, and so ends the clearing.
             drop(self.kernel.touch(ErrandId::OTHER, vnode));
         }

@@ -156,6 +156,11 @@ impl Vfs {
             stores.count(&stores.answered);
         }
         pages.writing.witnesses.note_write_back(offset, &data);
+        pages
+            .writing
+            .clearing
+            .begun_in(&WHOLE_FILE)
+            .inspect(|hole| pages.writing.witnesses.forget(&hole.bytes));
         if !stores.have_come() {
             self.note_stored_to(&pages, false);
         }
