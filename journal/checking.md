@@ -1244,6 +1244,8 @@ Whoever gave a verdict here did not write the change.
 |---|---|---|
 | `each_way_of_saving_waits_for_few_commits` | Its model of the kernel takes no time to drop pages, which a `close` now does. | Sound. It counts commits by time, and one more would still fail it. |
 | `lab/check`: `rules/held_copies.rs` | `copy_file_range` may give `EPERM` if its node was away or lacked a council, and its file has changed since. | |
+| The differential test | On a node that was paused, a `copy_file_range` that gives `EPERM` is made again, if its source has grown meanwhile. It must then be right. | |
+| `lab/outside/rates.py` | It drops the kernel's pages after each read. On the new mount it had measured those: 1,663 MB/s over links of 50 Mbit/s. | Stricter |
 | `gale`: streams | On the new mount a read may end where Linux splits a write, at the end of its first page. A size could end at any page before, and now only there. | |
 | `a_check_that_fails_keeps_its_records_and_its_verdict` | It also stops a node, since a kill of a second fails no call on the new mount. | |
 | `lab/bugs/scripts/common.py`, `lock_closed_on_a_silent_node.py` | The first unmounts by a system call: starting `umount` cost a minute in each case that ended with a file open. The second sees in `/proc` that its node has stopped, and so shows W22 where it hung. | Nothing that they judge has changed. |

@@ -55,6 +55,8 @@ pub enum Difference {
     /// A call that only an owner may make is repeated while it is refused on a descriptor whose file was given away
     /// during its node's absence, until a moment after that.
     NewOwnerAfterPause,
+    /// A `copy_file_range` is repeated while it gives `EPERM`, if its source has grown during its node's absence.
+    CopyAfterPause,
 }
 
 impl Difference {
@@ -268,6 +270,11 @@ pub fn delays(
         Call::SyncMap(_) | Call::Link { .. } => has_absent_writer(ino).then_some(Difference::WriterIsAway),
         Call::Rename { .. } => {
             state.oracle.tree_of(ino).any(has_absent_writer).then_some(Difference::WriterIsAway)
+        }
+        Call::Copy { from, .. } => {
+            let absence = state.absences.get(&own.node).filter(|it| it.lingers_at(asked_at))?;
+            let has_grown = own.descriptors[from].grew_at.is_some_and(|at| at >= absence.began);
+            (has_grown && *actual == Errno::PERM.into()).then_some(Difference::CopyAfterPause)
         }
         Call::Lock { family, .. } | Call::TestLock { family, .. } => {
             // Like any change, a release waits for a node that has stopped.

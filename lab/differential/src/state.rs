@@ -72,6 +72,8 @@ pub struct Descriptor {
     pub locks: BTreeSet<LockFamily>,
     /// Whether another node has resized the file while this one was away, since the last append that was checked.
     pub has_missed_resize: bool,
+    /// When the file last grew, or may have for this node.
+    pub grew_at: Option<Instant>,
     /// The file's size after the last call.
     size: u64,
     pub has_written: bool,
@@ -135,7 +137,9 @@ impl State {
         let unsaved: Vec<_> = others.filter(|it| !it.unsaved.is_empty()).map(|it| it.inode.ino).collect();
         for holdings in self.programs.values_mut().filter(|it| it.node == node) {
             for descriptor in holdings.descriptors.values_mut() {
-                descriptor.has_missed_resize |= unsaved.contains(&descriptor.inode.ino);
+                if unsaved.contains(&descriptor.inode.ino) {
+                    (descriptor.has_missed_resize, descriptor.grew_at) = (true, Some(Instant::now()));
+                }
             }
         }
     }
@@ -236,10 +240,10 @@ impl State {
         for holdings in self.programs.values_mut() {
             let absence = self.absences.get(&holdings.node).filter(|_| holdings.node != caller);
             let is_away = absence.is_some_and(|absence| absence.lingers_at(self.call_began_at));
-            for descriptor in holdings.descriptors.values_mut().filter(|it| it.flags.contains(OFlags::APPEND))
-            {
-                let size = descriptor.inode.size();
-                descriptor.has_missed_resize |= is_away && size != descriptor.size;
+            for descriptor in holdings.descriptors.values_mut() {
+                let (size, appends) = (descriptor.inode.size(), descriptor.flags.contains(OFlags::APPEND));
+                descriptor.has_missed_resize |= appends && is_away && size != descriptor.size;
+                descriptor.grew_at = (size > descriptor.size).then(Instant::now).or(descriptor.grew_at);
                 descriptor.size = size;
             }
         }
@@ -403,6 +407,7 @@ impl Descriptor {
             last_written_at: Time(0),
             locks,
             has_missed_resize: false,
+            grew_at: None,
             has_written: false,
         }
     }
