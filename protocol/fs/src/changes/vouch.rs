@@ -45,8 +45,9 @@ impl Changes {
 
     pub(super) async fn vouch_for_file(&self, ino: Ino) -> Result<()> {
         let Some(file) = self.files.file(ino) else { return Ok(()) };
-        self.session.collect_stores(ino).await;
         file.end_write();
+        self.writer.drop_written_pages(&file).await;
+        self.session.collect_stores(ino).await;
         self.writer.finish(&file).await
     }
 

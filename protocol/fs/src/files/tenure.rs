@@ -11,7 +11,7 @@ use larkfs_meta::{Attr, Serial, WriteMode};
 /// What the node is in the middle of. Several tasks may be at each.
 #[derive(Clone, Copy)]
 pub(crate) enum Activity {
-    /// The mark must stay: the file is being created and has no handle yet, or a `close` is dropping its pages.
+    /// The mark must stay: the file is being created and has no handle yet, or its written pages are being dropped.
     Opening,
     AwaitingAppend,
     AwaitingWrite,
