@@ -45,6 +45,7 @@ pub(super) fn check(history: &History, writes: &Writes, report: &mut Report) {
             Some(Reply::Failed(fault))
                 if history.new_mount && held_copies::excuses(history, event, fault) => {}
             Some(Reply::Failed(fault)) if refuses_a_file_left_open(history, event, fault) => {}
+            Some(Reply::Failed(fault)) if refuses_a_file_with_pages(history, event, fault) => {}
             Some(Reply::Failed(fault)) => {
                 if event.call == Call::Audit || !outages().any(|outage| excuses(outage, event, fault)) {
                     report.blame(Promise::NoErrors, "a call failed on a healthy node", &[event]);
@@ -145,6 +146,7 @@ fn reports_killed_writers(history: &History, failed: &Event) -> bool {
 pub(super) fn claims_a_blank_scene(history: &History, event: &Event) -> bool {
     event.fault().is_some_and(|fault| {
         refuses_a_file_left_open(history, event, fault)
+            && !refuses_a_file_with_pages(history, event, fault)
             && !history.outages.iter().any(|it| it.node == event.node && excuses(it, event, fault))
     })
 }
@@ -170,6 +172,29 @@ fn refuses_a_file_left_open(history: &History, failed: &Event, fault: &Fault) ->
         })
     };
     tells_of_dropped_writes(fault) && history.events.iter().filter(is_blank).any(was_left_open)
+}
+
+/// B9. A scene that is held open `O_RDWR` gets pages when it is read again, and a mapping of those could be stored to unseen.
+/// If its node then goes, it replaces no other.
+fn refuses_a_file_with_pages(history: &History, failed: &Event, fault: &Fault) -> bool {
+    let Call::Move { from, replace: true } = failed.call else { return false };
+    let is_in_pair = |read: Mark| {
+        let publishes = |it: &Event| matches!(it.call, Call::Publish { to, mark, .. } if to.pair == from.pair && mark == read);
+        history.events.iter().any(publishes)
+    };
+    let had_pages = |outage: &Outage| {
+        let mut earlier = history
+            .events
+            .iter()
+            .filter(|it| it.node == outage.node && it.began <= outage.until.min(failed.ended));
+        earlier.any(|it| matches!(it.call, Call::Reread { mark } if is_in_pair(mark)))
+    };
+    history.buffered_reads
+        && tells_of_dropped_writes(fault)
+        && history
+            .outages
+            .iter()
+            .any(|it| it.from <= failed.ended && may_hide_writes_from(it, failed) && had_pages(it))
 }
 
 /// A file gets no new name if a node has gone while it was writing that file, or has found no room for those writes.

@@ -39,7 +39,12 @@ pub(super) fn check(history: &History, writes: &Writes, report: &mut Report) {
 
 /// Whether a buffered read may have shown parts of two versions of `cell`.
 pub(super) fn may_be_torn(read: &Event, file: Shared, cell: u64, writes: &Writes) -> bool {
-    let may_tear = |write: &Write| (write.cell..write.end()).contains(&cell) && may_land_during(write, read);
+    let may_tear = |write: &Write| {
+        let is_split_there =
+            write.split_at.is_some_and(|byte| byte / CELL_BYTES == cell && byte % CELL_BYTES != 0);
+        (write.cell..write.end()).contains(&cell) && may_land_during(write, read)
+            || is_split_there && write.owed_to(read).is_none()
+    };
     writes.begun(file, read).iter().any(may_tear)
 }
 
@@ -127,7 +132,9 @@ fn check_touch(touch: &Event, file: Shared, first: u64, runs: &[Run], writes: &W
 }
 
 fn check_size(call: &Event, size: u64, begun: &[Write], report: &mut Report) {
-    if size != 0 && !begun.iter().any(|write| write.end() * CELL_BYTES == size) {
+    if size != 0
+        && !begun.iter().any(|write| write.end() * CELL_BYTES == size || write.split_at == Some(size))
+    {
         return report.blame(Promise::RightBytes, "no write ended at that size", &[call]);
     }
     let mut beyond = begun.iter().filter(|write| write.end() * CELL_BYTES > size);

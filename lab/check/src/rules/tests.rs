@@ -612,6 +612,21 @@ fn a_save_may_fail_only_if_another_node_rewrote_the_file_while_its_own_was_away(
 }
 
 #[test]
+fn a_buffered_write_may_end_at_its_first_page_until_it_is_saved() {
+    let is_clean = |size, is_saved: bool, buffered_reads| {
+        let save = is_saved.then_some((0, Call::Save { session: 1, close: true }, DONE));
+        let ending = [(1, Call::Size { file: LEDGER }, Some(Reply::Size(size))), (0, Call::Audit, DONE)];
+        let steps = [write(LEDGER, 4096 / CELL_BYTES, A)].into_iter().chain(save).chain(ending).zip(1..);
+        let events = steps.map(|((node, call, reply), at)| Event { node, call, began: at, ended: at, reply });
+        check(&History { events: events.collect(), buffered_reads, ..History::default() })
+            .violations
+            .is_empty()
+    };
+    assert!(is_clean(4096, false, true));
+    assert!(!is_clean(4096, false, false) && !is_clean(4096, true, true) && !is_clean(4095, false, true));
+}
+
+#[test]
 fn only_a_buffered_read_may_tear_a_cell_and_only_while_that_is_being_written() {
     let is_clean = |cell: u64, is_saved: bool, buffered_reads| {
         let torn = Some(Reply::Garbage(crate::content::runs(&[1; 24], cell).unwrap_err()));

@@ -3,15 +3,19 @@
 use std::collections::BTreeMap;
 
 use super::Promise;
-use crate::content::Mark;
+use crate::content::{CELL_BYTES, Mark, Run};
 use crate::history::{Session, Shared};
-use crate::{Call, Event, Fault, History, OutageKind, Reply};
+use crate::{Call, Event, History, OutageKind, Reply};
+
+const PAGE_BYTES: u64 = 4096;
 
 pub(super) struct Write<'a> {
     pub event: &'a Event,
     pub session: Session,
     pub cell: u64,
     pub mark: Mark,
+    /// Linux sends a buffered write that begins inside a page in two pieces, and the first ends at this byte.
+    pub split_at: Option<u64>,
     /// The first successful save of its session that followed it.
     pub saved: Option<&'a Event>,
     /// The first read on another node to show it, or a later write of its session.
@@ -27,12 +31,15 @@ pub(super) struct Writes<'a> {
 
 impl<'a> Write<'a> {
     pub fn end(&self) -> u64 {
-        self.cell + self.mark.cells()
+        match self.split_at.filter(|_| self.event.found_no_room()) {
+            Some(byte) => byte / CELL_BYTES,
+            None => self.cell + self.mark.cells(),
+        }
     }
 
     /// The promise that `read` breaks if it misses this write, and the event that made it binding.
     pub fn owed_to(&self, read: &Event) -> Option<(Promise, &'a Event)> {
-        let before = |event: &&Event| event.ended < read.began;
+        let before = |event: &&Event| event.ended < read.began && !self.event.found_no_room();
         if let Some(save) = self.saved.filter(before) {
             let promise = match save.call {
                 Call::Stop => Promise::StopSaves,
@@ -55,13 +62,21 @@ impl<'a> Writes<'a> {
         let mut unsaved: BTreeMap<Session, Vec<(Shared, usize)>> = BTreeMap::new();
         for event in &history.events {
             match event.call {
-                // A write that is refused space takes nothing.
-                Call::Write { .. } if event.fault() == Some(&Fault::NoSpace) => {}
                 Call::Write { file, session, cell, mark } => {
+                    let bytes = cell * CELL_BYTES..(cell + mark.cells()) * CELL_BYTES;
+                    let split_at = Some(bytes.start.next_multiple_of(PAGE_BYTES)).filter(|byte| {
+                        history.buffered_reads
+                            && matches!(file, Shared::Ledger(_))
+                            && (bytes.start + 1..bytes.end).contains(byte)
+                    });
+                    // A write that is refused space takes nothing. If only its second piece is, it is short.
+                    if event.found_no_room() && split_at.is_none() {
+                        continue;
+                    }
                     let list = writes.by_file.entry(file).or_default();
                     writes.places.insert((file, mark), list.len());
                     unsaved.entry(session).or_default().push((file, list.len()));
-                    list.push(Write { event, session, cell, mark, saved: None, seen: None });
+                    list.push(Write { event, session, cell, mark, split_at, saved: None, seen: None });
                 }
                 Call::Save { session, .. } if event.is_done() => {
                     for (file, index) in unsaved.remove(&session).unwrap_or_default() {
@@ -96,15 +111,17 @@ impl<'a> Writes<'a> {
     }
 
     fn note_sightings(&mut self, read: &'a Event) {
-        let Call::Read { file, .. } = read.call else { return };
-        let marks = match &read.reply {
-            Some(Reply::Runs(runs)) => runs.iter().map(|run| run.mark).collect(),
-            Some(Reply::Records(marks)) => marks.clone(),
+        let Call::Read { file, cell: mut end, .. } = read.call else { return };
+        let runs = match &read.reply {
+            Some(Reply::Runs(runs)) => runs.clone(),
+            Some(Reply::Records(marks)) => marks.iter().map(|&mark| Run { mark, cells: 0 }).collect(),
             _ => return,
         };
-        for &index in marks.iter().filter_map(|&mark| self.places.get(&(file, mark))) {
+        for run in runs {
+            end += run.cells;
+            let Some(&index) = self.places.get(&(file, run.mark)) else { continue };
             let write = &mut self.by_file.entry(file).or_default()[index];
-            if write.event.node != read.node {
+            if write.event.node != read.node && write.split_at.is_none_or(|byte| byte < end * CELL_BYTES) {
                 write.seen = first_ended(write.seen, Some(read));
             }
         }
