@@ -348,6 +348,13 @@ pub struct Outage {
     pub until: Nanos,
 }
 
+impl Call {
+    /// Closing a scene that has been held open.
+    pub(crate) fn let_go_of(mark: Mark) -> Call {
+        Call::Step(format!("let go of {mark:?}"))
+    }
+}
+
 /// A line of a recording. A call's beginning is noted before it is made, since it may never return.
 #[derive(Debug, Clone, PartialEq, Serialize, Deserialize)]
 pub enum Line {

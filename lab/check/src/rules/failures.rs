@@ -183,11 +183,14 @@ fn refuses_a_file_with_pages(history: &History, failed: &Event, fault: &Fault) -
         history.events.iter().any(publishes)
     };
     let had_pages = |outage: &Outage| {
-        let mut earlier = history
-            .events
-            .iter()
-            .filter(|it| it.node == outage.node && it.began <= outage.until.min(failed.ended));
-        earlier.any(|it| matches!(it.call, Call::Reread { mark } if is_in_pair(mark)))
+        let events = || history.events.iter().filter(|it| it.node == outage.node);
+        let is_closed = |mark| {
+            let closing = Call::let_go_of(mark);
+            events()
+                .any(|it| it.call == closing && it.ended.saturating_add(LISTED_AFTER_DROP_TIME) < outage.from)
+        };
+        let mut earlier = events().filter(|it| it.began <= outage.until.min(failed.ended));
+        earlier.any(|it| matches!(it.call, Call::Reread { mark } if is_in_pair(mark) && !is_closed(mark)))
     };
     history.buffered_reads
         && tells_of_dropped_writes(fault)

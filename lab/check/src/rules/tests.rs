@@ -612,6 +612,33 @@ fn a_save_may_fail_only_if_another_node_rewrote_the_file_while_its_own_was_away(
 }
 
 #[test]
+fn a_scene_may_be_held_back_only_if_its_node_went_with_it_open_and_read() {
+    const SECONDS: u64 = 1_000_000_000;
+    let is_excused = |steps: &[Step]| {
+        let publish = (DOOMED, Call::Publish { to: LEFT, mark: A, replace: true }, DONE);
+        let refused = Some(Reply::Failed(rustix::io::Errno::IO.into()));
+        let ending = [(0, Call::Move { from: LEFT, replace: true }, refused), (0, Call::Audit, DONE)];
+        let steps = [publish].into_iter().chain(steps.to_vec()).zip(1..).chain(ending.into_iter().zip(30..));
+        let events = steps.map(|((node, call, reply), at)| Event {
+            node,
+            call,
+            began: at * SECONDS,
+            ended: at * SECONDS,
+            reply,
+        });
+        let outages =
+            vec![Outage { node: DOOMED, kind: OutageKind::Crash, from: 20 * SECONDS, until: 21 * SECONDS }];
+        check(&History { events: events.collect(), outages, buffered_reads: true, ..History::default() })
+            .violations
+            .is_empty()
+    };
+    let reread = |node| (node, Call::Reread { mark: A }, Some(Reply::Holds(A)));
+    assert!(is_excused(&[reread(DOOMED)]));
+    assert!(!is_excused(&[]) && !is_excused(&[reread(1)]));
+    assert!(!is_excused(&[reread(DOOMED), (DOOMED, Call::let_go_of(A), DONE)]));
+}
+
+#[test]
 fn a_buffered_write_may_end_at_its_first_page_until_it_is_saved() {
     let is_clean = |size, is_saved: bool, buffered_reads| {
         let save = is_saved.then_some((0, Call::Save { session: 1, close: true }, DONE));

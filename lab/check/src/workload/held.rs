@@ -19,9 +19,18 @@ impl<M: Mount, N: Fn(Line)> Worker<M, N> {
             None => *held = self.publish_while_open().await?,
         }
         if self.one_in(REREADS_MEAN) {
-            *held = None;
+            if let Some((_closed, mark)) = held.take() {
+                self.note_closed(mark);
+            }
         }
         Ok(())
+    }
+
+    /// It draws no number for its record, so the worker's later choices do not depend on it.
+    fn note_closed(&self, mark: Mark) {
+        let (id, at) = (mark.0, self.mount.now());
+        (self.note)(Line::Began { id, node: self.node, at, call: Call::let_go_of(mark) });
+        (self.note)(Line::Ended { id, at, reply: Reply::Done });
     }
 
     /// A rename saves the file's writes first, so nobody may find it part written.
