@@ -20,8 +20,10 @@ impl Vfs {
         if origin.errand.is_some() {
             return Ok(OpenReply { fh: Fh::OF_ERRANDS, direct_io: false, keep_cache: true, no_flush: true });
         }
-        if flags.access != AccessMode::ReadOnly {
-            self.check_quota_above(vnode, Duration::ZERO).await?;
+        match flags.access {
+            // What is read once is mostly read again, unlike what `find` has merely looked at.
+            AccessMode::ReadOnly => self.note_sighting(vnode),
+            _ => self.check_quota_above(vnode, Duration::ZERO).await?,
         }
         let handle = self.client.as_user(origin.uid).open(vnode.ino(), flags.access.into()).await?;
         let fh = scopeguard::guard(self.add_handle(origin, vnode, flags, handle), |fh| self.release(fh));

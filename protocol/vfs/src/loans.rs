@@ -23,6 +23,8 @@ use crate::vnodes::{Known, Place, Role};
 const LOAN: Duration = Duration::from_secs(60);
 /// A loan costs about as much as this many lookups.
 const SIGHTINGS_BEFORE_LOAN: u8 = 2;
+/// A program's own answer ends a loan if it is taken in later, and programs look at a name several times in a row.
+const LENDING_DELAY: Duration = Duration::from_millis(10);
 const LOANS_MAX: usize = 65_536;
 const WAITING_MAX: usize = 8192;
 const PATH_NAMES_MAX: usize = 128;
@@ -30,8 +32,8 @@ const PATH_NAMES_MAX: usize = 128;
 #[derive(Default)]
 pub(crate) struct Loans {
     lent: RefCell<BTreeMap<Place, (Vnode, Instant)>>,
-    /// The first is being lent.
-    waiting: RefCell<VecDeque<Vnode>>,
+    /// The first is being lent, or will be at its time.
+    waiting: RefCell<VecDeque<(Vnode, Instant)>>,
     /// Those whose errand has been given a timeout, and may not have taken it in.
     in_transit: RefCell<BTreeSet<Vnode>>,
     /// How many loans are being revoked in each directory.
@@ -60,7 +62,7 @@ fn only_place(known: &Known) -> Option<&Place> {
 }
 
 impl Vfs {
-    /// A program has looked the vnode up.
+    /// A program has looked the vnode up, or opened it.
     pub(crate) fn note_sighting(&self, vnode: Vnode) {
         let is_due = |known: &mut Known| {
             known.sightings = known.sightings.wrapping_add(1);
@@ -68,7 +70,7 @@ impl Vfs {
         };
         let mut waiting = self.loans.waiting.borrow_mut();
         if waiting.len() < WAITING_MAX && self.gates.may_open() && self.vnodes.with(vnode, is_due) {
-            waiting.push_back(vnode);
+            waiting.push_back((vnode, self.host.now() + LENDING_DELAY));
             if waiting.len() == 1 {
                 self.host.spawn(self.shared().lend_in_turn());
             }
@@ -77,7 +79,8 @@ impl Vfs {
 
     async fn lend_in_turn(self: Rc<Self>) {
         let first = || self.loans.waiting.borrow().front().copied();
-        while let Some(vnode) = first() {
+        while let Some((vnode, due)) = first() {
+            self.host.sleep_until(due).await;
             let _goes_on_by_itself =
                 self.host.timeout(STUCK_AFTER, self.detach(self.clone().lend(vnode))).await;
             self.loans.waiting.borrow_mut().pop_front();
