@@ -1,6 +1,5 @@
 """Names, attributes and permissions: changed through one mount, and seen at once through another."""
 
-import ctypes
 import os
 import random
 import signal
@@ -9,11 +8,6 @@ import stat
 import time
 
 from scenario import *
-
-
-def rename2(old, new, flags):
-    if ctypes.CDLL(None, use_errno=True).renameat2(-100, bytes(old), -100, bytes(new), flags):
-        raise OSError(ctypes.get_errno(), "renameat2")
 
 
 @scenario
@@ -511,12 +505,9 @@ def buffered_writes_do_not_hide_a_later_change_time(a, *_):
 @scenario
 def what_cannot_be_done_gets_its_errno(a, *_):
     (a / "x").touch()
-    (a / "y").touch()
     for call in (Path.touch, Path.mkdir, Path.stat, (a / "x").rename):
         with fails("ENAMETOOLONG"):
             call(a / ("n" * 256))
-    with fails("EINVAL"):
-        rename2(a / "x", a / "y", 2)
     with fails("ENOTSUP"):
         os.setxattr(a / "x", "unknown.name", b"")
     with opened(a / "x") as file:

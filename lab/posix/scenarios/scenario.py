@@ -1,6 +1,7 @@
 """What the scenario files share. A scenario gets one new directory, as seen through each mount."""
 
 import contextlib
+import ctypes
 import errno
 import glob
 import multiprocessing
@@ -138,6 +139,11 @@ def children_of(process):
             found = [int(child) for path in paths for child in Path(path).read_text().split()]
             if paths == lists():
                 return found
+
+
+def rename2(old, new, flags):
+    if ctypes.CDLL(None, use_errno=True).renameat2(-100, bytes(old), -100, bytes(new), flags):
+        raise OSError(ctypes.get_errno(), "renameat2")
 
 
 def opened(path, mode="r+b"):

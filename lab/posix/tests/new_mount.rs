@@ -22,6 +22,11 @@ fn the_keeper_acts_for_a_silent_node() {
 }
 
 #[test]
+fn handles_exchanges_and_overlays_work() {
+    run_on_three_nodes("stacking");
+}
+
+#[test]
 fn what_one_machine_has_finished_is_there_for_the_next() {
     run_on_three_nodes("handovers");
 }

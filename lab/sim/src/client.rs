@@ -154,7 +154,10 @@ impl Client {
     ) -> Result<()> {
         match &self.0 {
             Old(client) => client.rename(dir, name, new_dir, new_name, replace).await.map_err(new_error),
-            New(client) => client.rename(dir, name, new_dir, new_name, replace, None).await.map(drop),
+            New(client) => client
+                .rename(dir, name, new_dir, new_name, larkfs_fs::Renaming { replace, ..Default::default() })
+                .await
+                .map(drop),
         }
     }
 

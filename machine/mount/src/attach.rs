@@ -28,6 +28,7 @@ const READ_AHEAD_KIB: u32 = 4096;
 /// Not `WRITEBACK_CACHE`: the kernel would then ignore the sizes that it is told.
 const FEATURES: u64 = feature::ASYNC_READ
     | feature::POSIX_LOCKS
+    | feature::EXPORT_SUPPORT
     | feature::BIG_WRITES
     | feature::DONT_MASK
     | feature::FLOCK_LOCKS

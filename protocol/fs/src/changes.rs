@@ -13,8 +13,8 @@ use std::rc::Rc;
 
 use larkfs_base::{Bytes, Ino, ShardId};
 use larkfs_meta::{
-    Answer, Attr, Caller, Change, Done, Fact, Handover, Kind, Name, NewInode, Refusal, SetAttr, Token,
-    Unlinked, WriteMode, XattrMode,
+    Answer, Attr, Caller, Change, Done, Fact, Handover, Kind, Leaving, Name, NewInode, Refusal, SetAttr,
+    Token, Unlinked, WriteMode, XattrMode,
 };
 
 use self::first_writer::Homes;
@@ -23,7 +23,7 @@ use crate::files::{Activity, File, Open, OpenFiles, Reading, User};
 use crate::metadata::Metadata;
 use crate::session::{Order, Session, Waiter};
 use crate::writer::Writer;
-use crate::{Access, Error, Handle, Result};
+use crate::{Access, Error, Handle, Renaming, Result};
 
 /// Makes changes to names and attributes.
 #[derive(Clone)]
@@ -145,8 +145,7 @@ impl Changes {
         name: &[u8],
         new_dir: Ino,
         new_name: &[u8],
-        replace: bool,
-        victim: Option<Ino>,
+        Renaming { replace, victim, leaves }: Renaming,
     ) -> Result<Option<Unlinked>> {
         let (name, new_name) = (Name::new(name)?, Name::new(new_name)?);
         self.session.require_shards().await?;
@@ -160,11 +159,15 @@ impl Changes {
                 replace,
                 vouched_for,
                 victim,
+                leaves,
             })
         };
         let outcome = loop {
             let lease = self.session.wait_for_lease().await.id;
             self.vouch_for_name(dir, &name).await?;
+            if leaves == Leaving::Target {
+                self.vouch_for_name(new_dir, &new_name).await?;
+            }
             let outcome = self.unless_victim_has_moved(victim, Refusal::Stale, &rename).await;
             // After a lapse, this node's own mark counts as a loss until it has been renewed or cleared.
             if outcome != Err(Error::WritesLost) || self.session.lease() == Some(lease) {

@@ -8,7 +8,7 @@ use std::path::PathBuf;
 use std::rc::Rc;
 use std::time::Duration;
 
-use larkfs_base::{Bytes, Ino, Instant, NodeId, Rope};
+use larkfs_base::{Bytes, Ino, Instant, NodeId, Rope, ShardId};
 use larkfs_cache::Cache;
 use larkfs_log::Log;
 use larkfs_map::View;
@@ -27,7 +27,8 @@ use crate::session::Session;
 use crate::traffic::Traffic;
 use crate::writer::Writer;
 use crate::{
-    Access, Allocate, DirEntry, Error, Handle, Kernel, Place, Result, Revocation, Saving, Seek, Usage,
+    Access, Allocate, DirEntry, Error, Handle, Kernel, Place, Renaming, Result, Revocation, Saving, Seek,
+    Usage,
 };
 
 const PATH_DEPTH_MAX: usize = 64;
@@ -142,6 +143,10 @@ impl Client {
 
 /// Looking at names and attributes.
 impl Client {
+    pub async fn has_shard(&self, shard: ShardId) -> bool {
+        self.parts.session.is_founded().await && self.parts.session.shard_count() > usize::from(shard.0)
+    }
+
     pub async fn lookup(&self, dir: Ino, name: &[u8]) -> Result<Option<Attr>> {
         self.parts.metadata.lookup(dir, name).await
     }
@@ -240,10 +245,9 @@ impl Client {
         name: &[u8],
         new_dir: Ino,
         new_name: &[u8],
-        replace: bool,
-        victim: Option<Ino>,
+        how: Renaming,
     ) -> Result<Option<Unlinked>> {
-        self.changes().rename(dir, name, new_dir, new_name, replace, victim).await
+        self.changes().rename(dir, name, new_dir, new_name, how).await
     }
 
     /// Waits for the user's changes that are under way, even those whose callers have stopped waiting.

@@ -39,11 +39,12 @@ pub use client::Client;
 pub use error::{Error, Result};
 pub use kernel::{Forgetting, Kernel, NoKernel};
 pub use larkfs_meta::{
-    ACCESS_ACL, Attr, CAPABILITY_XATTR, Caller, Capability, Entry, Kind, Lock, LockFamily, LockOwner,
-    MappedIds, Name, NewInode, Refusal, Revocation, SetAttr, Unlinked, WriteMode, XattrMode, Xattrs,
+    ACCESS_ACL, Attr, CAPABILITY_XATTR, Caller, Capability, Entry, Kind, Leaving, Lock, LockFamily,
+    LockOwner, MappedIds, Name, NewInode, Refusal, Revocation, SetAttr, Unlinked, WriteMode, XattrMode,
+    Xattrs,
 };
 pub use notes::Note;
 pub use reader::PinnedPages;
 pub use session::MOVES_ANNOUNCED_FOR;
 pub use traffic::{Load, Traffic};
-pub use types::{Access, Allocate, DirEntry, Handle, Place, Saving, Seek, Usage};
+pub use types::{Access, Allocate, DirEntry, Handle, Place, Renaming, Saving, Seek, Usage};

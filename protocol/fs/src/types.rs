@@ -1,7 +1,7 @@
 //! The arguments and results of calls.
 
-use larkfs_base::Bytes;
-use larkfs_meta::{Entry, Revocation};
+use larkfs_base::{Bytes, Ino};
+use larkfs_meta::{Entry, Leaving, Revocation};
 use serde::{Deserialize, Serialize};
 
 /// An open file or directory.
@@ -70,4 +70,14 @@ pub struct DirEntry {
 pub struct Usage {
     pub total_bytes: u64,
     pub free_bytes: u64,
+}
+
+/// How a `rename` treats its two names.
+#[derive(Debug, Clone, Copy, Default, PartialEq, Eq)]
+pub struct Renaming {
+    /// Whether the new name may exist.
+    pub replace: bool,
+    /// The directory that the kernel has found under the new name, and will take for removed.
+    pub victim: Option<Ino>,
+    pub leaves: Leaving,
 }

@@ -51,26 +51,52 @@ impl Request for ReadParents {
     type Reply = Result<Vec<Option<Ino>>, Redirect>;
 }
 
+/// A directory that is to change its parent.
+pub(crate) struct Move {
+    pub moved: Ino,
+    pub old_dir: Ino,
+    pub new_dir: Ino,
+}
+
+impl Move {
+    /// The transaction commits only if `moved` is still in `old_dir`, and then it cannot be above that.
+    fn is_outside(&self, dir: Ino) -> bool {
+        dir == Ino::ROOT || dir == self.old_dir
+    }
+}
+
 fn parent_of(state: State<'_>, dir: Ino) -> Option<Ino> {
     state.directory(dir).ok().map(|attr| attr.parent)
 }
 
 impl Manager {
-    /// Holds the tree for the transaction, and refuses if `new_dir` lies within `moved`, which is now in `old_dir`.
-    pub(crate) async fn hold_tree_for_move(
+    /// Holds the tree for the transaction, and refuses if one of these directories would lie within itself.
+    pub(crate) async fn hold_tree_for_moves(
         &self,
         transaction: &mut Transaction<'_>,
-        moved: Ino,
-        (old_dir, new_dir): (Ino, Ino),
+        moves: &[Move],
     ) -> Result<(), Failure> {
-        // The transaction commits only if `moved` is still in `old_dir`, and then it cannot be above that.
-        let is_outside = |dir| dir == Ino::ROOT || dir == old_dir;
-        let guess = self.climb(new_dir, |dir| dir == moved || is_outside(dir)).await?;
+        let mut guess = Vec::new();
+        for it in moves {
+            guess.extend(self.climb(it.new_dir, |dir| dir == it.moved || it.is_outside(dir)).await?);
+        }
         transaction.prepare(Ino::ROOT.shard(), vec![Step::HoldTree]).await?;
         let mut parents = self.parents_of(transaction, &guess).await?;
+        for it in moves {
+            self.check_no_loop(transaction, it, &mut parents).await?;
+        }
+        Ok(())
+    }
+
+    async fn check_no_loop(
+        &self,
+        transaction: &Transaction<'_>,
+        it @ &Move { moved, new_dir, .. }: &Move,
+        parents: &mut BTreeMap<Ino, Option<Ino>>,
+    ) -> Result<(), Failure> {
         let (mut dir, mut missed) = (new_dir, 0);
         for _ in 0..CLIMBED_LEVELS_MAX {
-            if is_outside(dir) {
+            if it.is_outside(dir) {
                 return Ok(());
             } else if dir == moved {
                 return Err(Refusal::Invalid.into());

@@ -19,12 +19,13 @@
 //! | `rights`, `quotas` | On whose behalf a change is made; refusing more below a directory that is over its quota. |
 //! | `recalls`, `upkeep` | What happens when a token goes, and from time to time. |
 //! | `traffic` | Who is busy in which directory, for `larkfs top`. |
-//! | `names`, `attributes`, `listings`, `files` | The requests. |
+//! | `names`, `attributes`, `listings`, `files`, `exports` | The requests. |
 
 mod attributes;
 mod errands;
 mod error;
 mod executables;
+mod exports;
 mod files;
 mod fills;
 mod gates;

@@ -152,6 +152,7 @@ impl Vfs {
     /// `hint` is its likely name.
     pub(crate) fn follow(&self, dir: Vnode, hint: Option<Name>) {
         if self.kernel.abilities().runs_errands
+            && self.vnodes.get(dir, |known| known.kind).flatten().is_none_or(|it| it == Kind::Directory)
             && self.moves.followed.borrow_mut().insert(dir, true).is_none()
         {
             self.host.spawn(self.shared().follow_to_end(dir, hint));

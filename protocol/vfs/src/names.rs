@@ -3,7 +3,7 @@
 use std::time::Duration;
 
 use larkfs_base::Bytes;
-use larkfs_fs::{Attr, Caller, Kind, Name, NewInode};
+use larkfs_fs::{Attr, Caller, Kind, Leaving, Name, NewInode, Renaming};
 use scopeguard::ScopeGuard;
 
 use crate::errands::Errand;
@@ -17,6 +17,9 @@ use crate::vnodes::{Place, Role};
 
 impl Vfs {
     pub async fn lookup(&self, origin: Origin, dir: Vnode, name: &[u8]) -> Result<Lookup> {
+        if let b"." | b".." = name {
+            return Box::pin(self.find_by_handle(origin, dir, name == b"..")).await;
+        }
         let place = Place { dir, name: Name::new(name)? };
         match self.errands.of(origin) {
             None | Some(Errand::Follow) => {}
@@ -253,8 +256,6 @@ impl Vfs {
     ) -> Result<()> {
         if let Some(Errand::Move(_)) = self.errands.of(origin) {
             return Ok(());
-        } else if mode == RenameMode::Exchange {
-            return Err(larkfs_fs::Refusal::Invalid.into());
         }
         let (from, to) =
             (Place { dir, name: Name::new(name)? }, Place { dir: new_dir, name: Name::new(new_name)? });
@@ -266,33 +267,46 @@ impl Vfs {
                 self.client_for(origin, &[dir, new_dir], found[0].filter(|&it| self.is_directory(it))).await?
             }
         };
-        let (replace, victim) = (mode == RenameMode::Replace, self.victim(found[1]));
+        let (replace, leaves) = match mode {
+            RenameMode::Replace => (true, Leaving::Nothing),
+            RenameMode::NoReplace => (false, Leaving::Nothing),
+            RenameMode::Exchange => (true, Leaving::Target),
+            RenameMode::Whiteout { replaces } => {
+                (replaces, Leaving::Whiteout { uid: origin.uid, gid: origin.gid })
+            }
+        };
+        let (returned, removed) = if leaves == Leaving::Target { (found[1], None) } else { (None, found[1]) };
+        let how = Renaming { replace, victim: self.victim(removed), leaves };
         if self.client.cached_attr(new_dir.ino()).is_some_and(|it| it.nlink == 0) {
             // The old name was lent. The kernel now looks it up, and the call fails where that drops no name.
             return Err(Error::STALE);
         }
-        let _moving = self.begin_own_move(found[0]);
-        let unlinking = self.begin_unlink(found[1]);
-        let replaced = client
-            .rename(dir.ino(), name, new_dir.ino(), new_name, replace, victim)
-            .await
-            .map_err(Error::from);
+        let _moving = [found[0], returned].map(|it| self.begin_own_move(it));
+        let unlinking = self.begin_unlink(removed);
+        let replaced =
+            client.rename(dir.ino(), name, new_dir.ino(), new_name, how).await.map_err(Error::from);
         self.last_lookups
             .note_rename(origin.thread, (replaced == Err(Error::STALE)).then(|| to.name.clone()));
         let replaced = replaced?;
         self.end_unlink(unlinking, replaced).await;
         // The kernel would carry a timeout along to the new name.
         self.loans.revoked_in(dir).await;
+        if returned.is_some() {
+            self.loans.revoked_in(new_dir).await;
+        }
         let [moved, _] = ScopeGuard::into_inner(found);
         self.vnodes.vacate(&to);
-        if let Some(moved) = moved {
-            self.vnodes.set_place(moved, Some(to));
-            self.vnodes.get(moved, |it| (it.moved_from, it.moved_by) = (None, it.names_version + 1));
-            if moved.alias() != 0 || new_dir.alias() != 0 {
-                self.follow_soon(Vnode::new(moved.ino(), 0));
-            }
-        }
+        moved.inspect(|&it| self.note_renamed(it, to));
+        returned.inspect(|&it| self.note_renamed(it, from));
         Ok(())
+    }
+
+    fn note_renamed(&self, vnode: Vnode, to: Place) {
+        if vnode.alias() != 0 || to.dir.alias() != 0 {
+            self.follow_soon(Vnode::new(vnode.ino(), 0));
+        }
+        self.vnodes.set_place(vnode, Some(to));
+        self.vnodes.get(vnode, |it| (it.moved_from, it.moved_by) = (None, it.names_version + 1));
     }
 
     /// After `ENOENT` or `EINTR` the kernel drops the names that a change concerns, so that `getcwd` fails there.

@@ -57,6 +57,10 @@ pub enum RenameMode {
     Replace,
     NoReplace,
     Exchange,
+    /// `RENAME_WHITEOUT`, alone or with `RENAME_NOREPLACE`.
+    Whiteout {
+        replaces: bool,
+    },
 }
 
 #[derive(Debug, Clone, Copy, PartialEq, Eq)]

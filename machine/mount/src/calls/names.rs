@@ -94,6 +94,9 @@ impl Calls {
             0 => RenameMode::Replace,
             libc::RENAME_NOREPLACE => RenameMode::NoReplace,
             libc::RENAME_EXCHANGE => RenameMode::Exchange,
+            _ if flags & !libc::RENAME_NOREPLACE == libc::RENAME_WHITEOUT => {
+                RenameMode::Whiteout { replaces: flags & libc::RENAME_NOREPLACE == 0 }
+            }
             _ => Err(Errno::INVAL)?,
         };
         let (name, new_name) = (request.name()?, request.name()?);

@@ -117,7 +117,11 @@ impl Session {
     }
 
     pub fn has_shards(&self) -> bool {
-        !self.0.view.map().shards.is_empty()
+        self.shard_count() > 0
+    }
+
+    pub fn shard_count(&self) -> usize {
+        self.0.view.map().shards.len()
     }
 
     /// Waits out a lapse. False if the cluster has no shards yet. A node that has just started can have a lease before it

@@ -296,7 +296,17 @@ fn no_change_succeeds_whose_victim_has_been_moved_away() {
     let top = Ino::ROOT;
     let [victim, new] = ["out", "new"].map(|name| ws[0].mkdir(top, name));
     let rename = |name: &'static [u8], new_name: &'static [u8], victim| {
-        ws[1].run(async move |fs| fs.rename(top, name, top, new_name, true, victim).await.map(drop))
+        ws[1].run(async move |fs| {
+            fs.rename(
+                top,
+                name,
+                top,
+                new_name,
+                larkfs_fs::Renaming { replace: true, victim, ..Default::default() },
+            )
+            .await
+            .map(drop)
+        })
     };
     let rmdir = || ws[1].run(async move |fs| fs.rmdir(top, b"out", Some(victim)).await);
     let at =

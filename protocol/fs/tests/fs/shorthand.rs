@@ -1,7 +1,7 @@
 //! Calls with their usual arguments.
 
 use larkfs_base::{Bytes, Ino};
-use larkfs_fs::{Access, Client, Handle, Place, Result, Revocation, Saving, SetAttr};
+use larkfs_fs::{Access, Client, Handle, Place, Renaming, Result, Revocation, Saving, SetAttr};
 
 pub trait Shorthand {
     async fn put(&self, handle: Handle, place: Place, data: Bytes) -> Result<()>;
@@ -23,7 +23,7 @@ impl Shorthand for Client {
     }
 
     async fn mv(&self, dir: Ino, name: &[u8], new_dir: Ino, new_name: &[u8], replace: bool) -> Result<()> {
-        self.rename(dir, name, new_dir, new_name, replace, None).await.map(drop)
+        self.rename(dir, name, new_dir, new_name, Renaming { replace, ..Renaming::default() }).await.map(drop)
     }
 
     async fn rm(&self, dir: Ino, name: &[u8]) -> Result<()> {
