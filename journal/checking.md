@@ -1243,11 +1243,14 @@ Whoever gave a verdict here did not write the change.
 | Test | Change | Verdict |
 |---|---|---|
 | `each_way_of_saving_waits_for_few_commits` | Its model of the kernel takes no time to drop pages, which a `close` now does. | Sound. It counts commits by time, and one more would still fail it. |
-| `lab/check`: `rules/held_copies.rs` | `copy_file_range` may give `EPERM` if its node was away or lacked a council, and its file has changed since. | |
+| `lab/check`: `rules/held_copies.rs` | `copy_file_range` may give `EPERM` if its node was away or lacked a council, and its file has changed since. | Sound. A fault may turn a call into a clear error, and a copy with no outage or no edit is still blamed. |
 | The differential test | On a node that was paused, a `copy_file_range` that gives `EPERM` is made again, if its source has grown meanwhile. It must then be right. | |
 | `lab/outside/rates.py` | It drops the kernel's pages after each read. On the new mount it had measured those: 1,663 MB/s over links of 50 Mbit/s. | Stricter |
 | `gale`: streams | On the new mount a read may end where Linux splits a write, at the end of its first page. A size could end at any page before, and now only there. | |
-| `a_check_that_fails_keeps_its_records_and_its_verdict` | It also stops a node, since a kill of a second fails no call on the new mount. | |
+| `a_check_that_fails_keeps_its_records_and_its_verdict` | It also stops a node, since a kill of a second fails no call on the new mount. | Sound. No assertion has changed. |
+| `lab/check`: `Write::split_at` | With buffered reads, the first piece of a write that begins inside a page may show alone until the write is saved, and stay if it fails. | Sound. An unsaved write was never promised whole. It belongs under change 1. |
+| `lab/check`: `refuses_a_file_with_pages` | A scene replaces no other if a node has gone while it held that open `O_RDWR` and had read it. | **Looser,** and accepted as a clear error after a fault: B9 is wider than on the old mount. At first any earlier read excused it. That was refused, so the worker now records its `close`. |
+| `what_cannot_be_done_gets_its_errno` | It has lost its line about `RENAME_EXCHANGE`, which `stacking.py` now tests. | |
 | `lab/bugs/scripts/common.py`, `lock_closed_on_a_silent_node.py` | The first unmounts by a system call: starting `umount` cost a minute in each case that ended with a file open. The second sees in `/proc` that its node has stopped, and so shows W22 where it hung. | Nothing that they judge has changed. |
 | `a_browser_sees_traffic_and_then_a_death_but_no_file_name` | It expects the machines' names on the tiles, where it expected their ids. | Sound, by a second person. |
 | `sim --routine` | New. After its first run on 97 nodes, it waits for the queues of locks to empty for as long as calls keep ending, and then the usual two minutes (turns.md). | Sound. The wait ends once no call ends, and the limit on each call stays. |

@@ -64,7 +64,7 @@ These are rough. The build was unoptimised (`opt-level = 1`), all nodes and the 
 At the plain peak, with 12 nodes at 200 Mbit/s and in turn, the slowest 32 MB pack took 1.85, 1.85 and 1.83 s, against 1.87, 1.94 and 1.80 s on the old mount. The links are the limit there.
 
 By the code, a small file's second use still costs four requests that its program waits for: `LOOKUP`, `GETATTR`, `OPEN` and `FLUSH`. That is the likely gap for imports and layers.
-`FOPEN_NOFLUSH` would save one, but a `close` would then leave `fcntl` locks held. Lending a name at its first use would save another, and was not tried.
+`FOPEN_NOFLUSH` would save one, but a `close` would then leave `fcntl` locks held. A name is [now lent](names-and-marks.md#second-uses) once its file has been read.
 
 ## What is left
 - **A copy can still get zeroes** if a file is appended to here and truncated elsewhere just as its node stops (`zeroes_at_a_stop.py`). The cause is not known.

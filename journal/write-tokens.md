@@ -19,7 +19,7 @@ It is xFS's. `protocol/meta/src/writing.rs` has the table of tokens. Three thing
 | What fences a late write? | The inode's version; a record of its own | The record. The version also rises with `chmod` and `rename`, so rotating a log would have cost an absentee its lines. It costs one small row for each file. |
 | Are tokens durable? | In the log; in the manager's memory | In memory, and told to a new manager in the roll call that it makes anyway. A handover between two marked nodes then costs no entry. |
 | Do appends leave a mark? | Never, as first designed; until `close`; until the log is at rest | Until it is at rest, which is a second after the last append. With none, a file that `>>` builds could be published without its end. Until `close`, every dead render's log would refuse to be rotated over `log.1`. |
-| When is a mapping marked? | When its stores get Write, as first designed; at the first fill; at an `O_RDWR` open | At the open. The first let another machine publish zeroes for a dead node's stores, and failed two ported tests. The second misses pages that the kernel has kept, or got from a `write`. The price is one commit for such an open, and B9. |
+| When is a mapping marked? | When its stores get Write, as first designed; at the first fill; at an `O_RDWR` open | At the open. The first let another machine publish zeroes for a dead node's stores, and failed two ported tests. The second misses pages that the kernel has kept, or got from a `write`. The price was one commit for such an open, and B9. [It is now set with the first page](names-and-marks.md), wherever that comes from. |
 | Does a second run mend a file? | Only by emptying it; also by opening it after the loss, and writing | Both, as before, or `wget -c` and `rsync --append` would end in `EIO`. So an open for writing always asks the manager. |
 | How long may a recall take? | 15 s; for as long as the holder stores segments | The second. 120 MiB at 40 Mbit/s takes 30 s, and the end of its lease would cost a healthy machine its locks. |
 | Where does a writer wait for a slow file's sweep? | In its turn at the file; before it | Before it, since readers take turns too. |
@@ -86,7 +86,7 @@ The outside checker and the scripts then found two more.
 - **A clean stop left marks** on files that were open `O_RDWR`. It now drops their pages, after which the marks can go. A later fill marks the file again.
 
 ## What is left
-- **B9.** No request says whether a page has been stored to. So a file that a dead machine had open `O_RDWR`, or had written and not closed, replaces no other until it is touched, and fails one `fsync` elsewhere.
+- **B9.** No request says whether a page has been stored to. So a file that a dead machine had open `O_RDWR` and had read, or had written and not closed, replaces no other until it is touched, and fails one `fsync` elsewhere.
   That trigger is wider than the old client's, which needed a mapping. But only a `rename` that replaces a file is now refused.
 - **W19.** After a refused `rename`, the node refuses for ten seconds to empty the target while the part is open. That stops `shutil.move`. A plain `cp` of the part is a read like any other, and by the contract a part can be moved to a free name.
 
