@@ -18,10 +18,10 @@ impl<M: Mount, N: Fn(Line)> Worker<M, N> {
             }
             None => *held = self.publish_while_open().await?,
         }
-        if self.one_in(REREADS_MEAN) {
-            if let Some((_closed, mark)) = held.take() {
-                self.note_closed(mark);
-            }
+        if self.one_in(REREADS_MEAN)
+            && let Some((_closed, mark)) = held.take()
+        {
+            self.note_closed(mark);
         }
         Ok(())
     }
