@@ -10,9 +10,7 @@ import subprocess
 import tempfile
 from pathlib import Path
 
-from scenario import (
-    Event, down, equal, fails, finish, main, rename2, root_scenario, scenario, sh, start, together,
-)
+from scenario import Event, down, equal, fails, finish, main, rename2, root_scenario, scenario, sh, start, together
 
 NOREPLACE, EXCHANGE, WHITEOUT = 1, 2, 4
 libc = ctypes.CDLL(None, use_errno=True)
@@ -131,7 +129,8 @@ def an_overlay_has_its_upper_layer_here_and_goes_on_from_another_machine(a, b, _
 
     with tempfile.TemporaryDirectory() as name:
         local = Path(name)
-        sh("mkdir -p root image/etc image/tmp; cd image; for f in etc/a etc/b etc/c tmp/d; do printf old > $f; done", local)
+        sh("mkdir -p root image/etc image/tmp", local)
+        sh("for name in etc/a etc/b etc/c tmp/d; do printf old > image/$name; done", local)
         sh("mkdir upper work", a)
         with overlay(a) as root:
             sh("printf new >> etc/a; rm etc/b; mv etc/c etc/moved; rm -r tmp; mkdir tmp; printf made > tmp/e", root)
