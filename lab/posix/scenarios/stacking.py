@@ -1,4 +1,4 @@
-"""What other file systems need of one beneath them: handles for an NFS gateway, and two kinds of rename for an overlay."""
+"""What other file systems need of one beneath them: handles for NFS, and two kinds of rename for an overlay."""
 
 import contextlib
 import ctypes
