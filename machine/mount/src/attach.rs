@@ -18,7 +18,7 @@ use rustix::process::geteuid;
 use crate::connection::Connection;
 use crate::wire::abi::{self, InitIn, InitOut, feature};
 use crate::wire::{Device, Reply, Request, WRITE_BYTES_MAX};
-use crate::{MountError, page_limit, table};
+use crate::{MountError, table};
 
 const HELPER: &str = "fusermount3";
 const READ_AHEAD_KIB: u32 = 4096;
@@ -49,11 +49,9 @@ pub fn open_device() -> io::Result<OwnedFd> {
 
 /// `source` is shown in the mount table.
 pub fn attach(dir: &Path, source: &Path) -> Result<Connection, MountError> {
-    let raised_limit = page_limit::raise();
     let device =
         if geteuid().is_root() { mount(dir, source, "fuse.larkfs") } else { mount_by_helper(dir, source) };
     let device = Device(Arc::new(device.map_err(|error| MountError::Refused(dir.into(), error))?));
-    drop(raised_limit);
     let features = negotiate(&device).inspect_err(|_| drop(detach(dir)))?;
     let number = table::at(dir)?.next().map_or(0, |mount| mount.device);
     // The answer to `INIT` can only lower it.
@@ -148,7 +146,7 @@ fn negotiate(device: &Device) -> Result<u64, MountError> {
         max_background: u16::MAX,
         congestion_threshold: u16::MAX,
         max_write: WRITE_BYTES_MAX as u32,
-        max_pages: page_limit::PAGES_PER_REQUEST,
+        max_pages: (WRITE_BYTES_MAX / rustix::param::page_size()) as u16,
         time_gran: 1,
         ..InitOut::default()
     };
