@@ -1252,5 +1252,13 @@ Whoever gave a verdict here did not write the change.
 | `lab/check`: `refuses_a_file_with_pages` | A scene replaces no other if a node has gone while it held that open `O_RDWR` and had read it. | **Looser,** and accepted as a clear error after a fault: B9 is wider than on the old mount. At first any earlier read excused it. That was refused, so the worker now records its `close`. |
 | `what_cannot_be_done_gets_its_errno` | It has lost its line about `RENAME_EXCHANGE`, which `stacking.py` now tests. | |
 | `lab/bugs/scripts/common.py`, `lock_closed_on_a_silent_node.py` | The first unmounts by a system call: starting `umount` cost a minute in each case that ended with a file open. The second sees in `/proc` that its node has stopped, and so shows W22 where it hung. | Nothing that they judge has changed. |
+| `fsync_killed_after_making_way.py` | Its write is made just before the cut. During one, the new mount does not take it, so the call never returned and nothing was lost. | Accepted. |
+| `strangers_to_a_lost_lock.py epoll` | The stranger changes its user before it starts a thread. `setuid` had waited for that thread for ever. | Accepted. |
+| `a_file_gets_the_time_of_its_last_write` | Became `a_file_gets_a_time_between_its_last_write_and_its_close`, since a file now gets the time of its commit (W30). It also checks an `fstat` before the `close`. | **Looser.** Accepted on condition that a time which `fstat` has shown does not move at the `close`, which it now asserts. |
+| `a_write_goes_where_its_flags_say_or_nowhere_after_a_resize` | With no fault, the new mount may refuse nothing. In a pause it may refuse a plain write too, which must leave the file alone and work when repeated. `RWF_NOAPPEND` in a pause is left out: that is L8. | Accepted. |
+| `killed_waiters.py behind_fsync`, `behind_write` and `behind_append` | They stay marked (H12). Two new cases hold that the killed program ends once the live one is killed or the cluster is back, and that nobody is harmed. | Accepted, as a wait whose trigger is wider than before. |
+| `writes_beyond_a_share.py` | It stays marked (S8). With `refusable`, only calls beyond the first 512 may be refused, and each file must have just what its call has reported. | Accepted. |
+| `so_do_appends_that_the_node_could_not_foresee`, and three cases of `kernel/appends.py` | They stay marked (W3). Two new scenarios hold the bytes and the next position, and the position under a lock. | Accepted. The scenario about the lock came later. |
+| `ring_appends_are_refused.py`, `overtaken_ring_append.py` | They stay marked (W18): see [old-sizes.md](old-sizes.md). | Accepted, as an error whose trigger is wider than before: AIO gets it too, with no fault. |
 | `a_browser_sees_traffic_and_then_a_death_but_no_file_name` | It expects the machines' names on the tiles, where it expected their ids. | Sound, by a second person. |
 | `sim --routine` | New. After its first run on 97 nodes, it waits for the queues of locks to empty for as long as calls keep ending, and then the usual two minutes (turns.md). | Sound. The wait ends once no call ends, and the limit on each call stays. |

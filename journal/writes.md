@@ -42,6 +42,7 @@ Linux splits a cached write after a first page that it lacks, and a direct one a
 
 A direct append of 256 bytes or more costs one look at its thread's `syscall`, to count its parts. Before that, 12 of 53,038 records of 300 parts were torn, and afterwards none of 8,218.
 A recall first waited only 250 ms for a call to end. The model tore a record whose first piece was waiting for a sweep, so it now waits up to 4 s for a call that is known to need no other machine.
+An asynchronous append of that length is always taken to have further pieces. So the node no longer raises `fs.fuse.max_pages_limit` for its mount, as the old one did: at the kernel's own limit, none of 1,200 lines of 400 parts was torn (W9).
 
 `RWF_APPEND` is not passed on either. It matters only if a write aims at a size that the kernel has had and that is now false. One build lost 3 of 353 appends through io_uring, and had two faults.
 Its list of such sizes left out those that writes gave *during* a resizing. And it took io_uring to write only from its workers, where 7.3 also does so inside `io_uring_enter`. That also let the kernel's own truncation after a failed write cut off a save.
@@ -53,7 +54,7 @@ The split also hid the end of a commit in SQLite's log, which is known by its le
 ## Lost writes
 Giving every fenced file a new vnode would have failed SQLite for good after one lost lock, and every reader with it. So only a vnode that has been stored to, and has no read-only handle, is retired.
 A handle whose writes were lost can no longer read: the stress test saw one read its old bytes after a crash. A lost lock's holder can, except that a user of SQLite's WAL mode or of LMDB cannot read a file that has changed.
-Such a reader makes no other call that could fail, and showed rows from outside its snapshot. It still can if another program on its machine has filled the pages.
+Such a reader makes no other call that could fail, and showed rows from outside its snapshot. Nor may another program on its machine fill those pages for it.
 
 ## Restarts
 The client writes down its locks, its failed handles, and for each written file whether anything is unsaved (`fs/notes.rs`). A successor sets those up as under the old lease, and the rules for a lapse do the rest.
@@ -84,11 +85,10 @@ Reads of a busy file are still direct, and so still have the bug.
 ## What is left
 | | Why |
 |---|---|
-| `syncfs` saves only where Linux offers `FUSE_HAS_SYNCFS`. The 7.3 that was tested does not, so that path has not run. | A `fuseblk` mount gets the request from 6.18, but needs a block device and changes the mount's type. Keeping a hidden page dirty would work only from 6.16. Older kernels wait for nothing that a server can hold. |
-| An append that is begun while its node is away lands in the right place, but leaves the position at the kernel's old size (W3). | Linux sets it before it asks, and no answer changes it. |
+| `syncfs` saves only where Linux offers `FUSE_HAS_SYNCFS`. The 7.3 that was tested does not, so that path has not run. | A `fuseblk` mount gets the request from 6.18, but needs a block device and changes the mount's type. Keeping a hidden page dirty would work only from 6.16. It would also keep the mount busy. Older kernels wait only for a dirty inode, and the one way to that in 6.12's source is to lower the size in the middle of a direct write, which could report no error. |
+| An append that is begun while its node is away, with no lock, leaves the position at the kernel's old size (W3). | Linux sets it before it asks. [old-sizes.md](old-sizes.md) has what was tried. |
 | A store into a hole is lost if it is made before the punch returns (L33), and many readers can keep a wide punch from ending (H20). | Linux removes the pages after the answer, and waits for any fill that is held back. Refusing punches beside other writable handles would harm more programs. |
-| A killed program waits behind a live one's call on a node that is away (H12). | It waits for the inode's lock, where no request is sent. |
-| Over 512 MiB of one user's waiting writes give `ENOMEM` (S8). | A request cannot be left in the kernel without stopping all others. |
-| A crash with unsaved stores can leave a program waiting for LMDB's mutex, which keeps the database from everybody until it is killed (L37). | The holder gets `SIGBUS`, and Linux cannot wake the waiter through a page that is not there. This cause is inferred. |
+| A killed program waits behind a live one's call on a node that is away (H12). | It waits for the inode's lock, where no request is sent, and `fsync` has that lock until it is answered. The old mount found such programs in `/proc`, failed the live call, and repeated it by tracing. Without that, the live program would get the error. |
+| Over 512 MiB of one user's waiting writes give `ENOMEM` or a short count (S8). | A request cannot be left in the kernel without stopping all others, and `NOTIFY_RESEND` sends every one again. The old mount fetched the bytes from the program's memory later. Of 800 threads that wrote 1 MiB each, 0, 18 and 50 were refused in three runs. |
 | A lengthening beside a slow fill and a store can zero another machine's save (L31), with `max_background` set to 0. | Waiting longer for the call to end did not cure it, and the cause is not known. |
-| Databases are still known by their locks (L10, L37). | Otherwise a second machine would damage them silently. |
+| Databases are still known by their locks, and LMDB's waiters can sleep for ever (L10, L37). | See [databases-and-lost-locks.md](databases-and-lost-locks.md). |

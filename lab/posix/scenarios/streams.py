@@ -123,10 +123,10 @@ def a_file_gets_a_time_between_its_last_write_and_its_close(a, *_):
             size = stream(file, 0, 5)
             before = time.time_ns()
             stream(file, size, 1)
-            if turn % 2:
-                assert before <= os.fstat(file.fileno()).st_mtime_ns <= time.time_ns()
-        after = time.time_ns()
-        assert before <= (a / str(turn)).stat().st_mtime_ns <= after
+            shown = os.fstat(file.fileno()).st_mtime_ns if turn % 2 else None
+            assert not shown or shown <= time.time_ns()
+        after, saved = time.time_ns(), (a / str(turn)).stat().st_mtime_ns
+        assert before <= saved <= after and shown in (None, saved), (before, shown, saved, after)
 
 
 @scenario

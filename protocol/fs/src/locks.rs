@@ -273,7 +273,8 @@ impl Locks {
         let is_mapper = |opened: &Rc<OpenFile>| opened.user.is_some_and(|it| it.counts_as(user));
         let mut mapped = self.files.all();
         mapped.retain(|file| {
-            self.files.present_and_former_mappers(file).any(|it| file.ino == locked || is_mapper(&it))
+            let relies = |it| file.ino == locked || file.sharing.get() == Sharing::No && is_mapper(&it);
+            self.files.present_and_former_mappers(file).any(relies)
         });
         if mapped.is_empty() {
             return written;

@@ -2,12 +2,14 @@
 
 use std::ops::Range;
 use std::pin::pin;
+use std::rc::Rc;
 
 use futures::future::{Either, select};
 use larkfs_fs::{Lock, LockOwner, Refusal};
 
 use crate::error::{Error, Result};
 use crate::ids::Fh;
+use crate::pages::{FilePages, STUCK_AFTER};
 use crate::types::Origin;
 use crate::vfs::Vfs;
 
@@ -16,7 +18,9 @@ const LOCKED: larkfs_fs::Error = larkfs_fs::Error::Refused(Refusal::Locked);
 impl Vfs {
     /// `SETLK`.
     pub async fn try_lock(&self, origin: Origin, fh: Fh, lock: Lock) -> Result<()> {
-        Ok(self.client.as_user(origin.uid).lock(fh.handle(), lock, false).await?)
+        self.client.as_user(origin.uid).lock(fh.handle(), lock, false).await?;
+        self.await_true_sizes().await;
+        Ok(())
     }
 
     /// `SETLKW`. As on a local disk, a `signal` ends it only while another lock is in its way. Otherwise a program with a
@@ -33,12 +37,27 @@ impl Vfs {
         loop {
             match client.try_lock(handle, lock.clone()).await {
                 Err(LOCKED) => {}
-                outcome => return Ok(outcome?),
+                Err(error) => return Err(error.into()),
+                Ok(()) => break,
             }
             match select(signal.as_mut(), pin!(account.await_free(handle, &lock))).await {
                 Either::Left(_) => return Err(Error::Interrupted),
                 Either::Right((waited, _)) => waited?,
             }
+        }
+        self.await_true_sizes().await;
+        Ok(())
+    }
+
+    /// The position after an append comes from the kernel's size. Under a lock it must be right, even just after a lapse.
+    async fn await_true_sizes(&self) {
+        let is_behind = |pages: &Rc<FilePages>| {
+            pages.caught_up_at_lapse.get() != self.lapses.keeper.lapses()
+                && self.client.is_open_for_writing(pages.vnode().ino())
+        };
+        while self.pages.all().iter().any(is_behind) {
+            self.lapses.in_time().await;
+            self.host.sleep(STUCK_AFTER / 4).await;
         }
     }
 

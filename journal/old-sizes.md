@@ -1,0 +1,67 @@
+# Writes that go by an old size
+
+## The problem
+Linux places an append at its own size of the file, under the inode's lock, before it sends a request. Another machine may have made that size false.
+The request says whether its descriptor has `O_APPEND`. It does not say whether its call has `RWF_APPEND` or `RWF_NOAPPEND`, and no answer can move the descriptor's position.
+The old mount read the flags from the program's memory, and repeated calls by tracing. The new one may do neither, and so ten of the old cases and two scenarios failed.
+
+## One rule
+A write that aims at an end which is no longer true is **in doubt**. It goes where its thread's `syscall` says. If that shows no flags, it goes where both readings agree.
+If they differ, it does nothing, the kernel is given the true size, and the call gets the error that its kind of caller repeats (`vfs/writes/appends.rs`).
+
+| Change | What it cured by itself |
+|---|---|
+| A thread that cannot be seen gets `EINTR`. AIO and io_uring keep `EAGAIN`. | `unseen_appends`, `unseen_writes` and `unseen_resizes` (L27) |
+| A doubtful truncation to the true size still sets the times. | `unseen_truncations` |
+| Where an append would go on is forgotten once the node has had the inode's lock. | `async_flags_after_resize.py aio_write` (L8). A later write with `RWF_NOAPPEND` had passed for its next piece. |
+| After a refusal, the size is settled again behind the inode's lock. | A repeated write was refused again, since a size cannot fall while the refused call has its page. |
+| A lock is reported only when the files that are open for writing have caught up with a lapse. | Wrong positions under `flock` (W3, below) |
+
+## Why a refusal cannot be avoided (W18)
+Two machines each send an asynchronous write that aims at the same end. If both are plain, one must overwrite the other. If both are appends, neither may. The requests are the same, so no outcome suits both.
+
+| Option | Verdict |
+|---|---|
+| Take it for plain, or guess from the handle's earlier writes. | An append would overwrite another machine's save. |
+| Order it before the other machine's change. | That works against a truncation or a plain write, but not against an append, which has its place by then. |
+| Give the kernel an unnatural size while another machine may write, so that only appends aim there. | Every position after `O_APPEND` would be nonsense, and each grant would wait for an inode's lock on every machine that has the file open. Not built. |
+| Have Linux repeat the call. | A server cannot answer `ERESTARTSYS`. io_uring repeats after `EAGAIN`, but not in a worker, and it gives all buffered writes to workers. |
+
+These are the refusals among 300 writes, which two machines made to one file as fast as they could. Each file had just the size of the writes that had succeeded.
+
+| The writes | io_uring | AIO |
+|---|---|---|
+| Plain, each machine to its own parts, at the growing end | 0 | 0 |
+| `O_APPEND` | 0 | 0 |
+| `RWF_APPEND` with `O_DIRECT` | 0 | 130 |
+| `RWF_APPEND` | 26 | 109 |
+
+So it takes `RWF_APPEND`, or two machines that change the same bytes with no lock or `fsync` between them. `RWF_NOAPPEND` at a false end is still taken for an append (L8). To refuse it would be to refuse every `O_APPEND` write beside it.
+
+## The position after an append in a lapse (W3)
+The bytes land at the true end, but the position is the old size plus their length. Two cures were tried outside the mount.
+
+**Holding the inode's lock through the lapse.** A script stood in for the keeper, with an `fchown` that began at the deadline. The result was the same in three runs.
+
+| An append that begins | Position, where 1,020 is right |
+|---|---|
+| After the deadline | 1,020. But its program could not be killed until the node was back. |
+| Half a second into the pause | 20 |
+
+So a busy logger gains nothing, and every writer on an absent machine becomes unkillable. The keeper would also need a thread for each open file.
+
+**Answering so that the program goes round again.** `strace` gave that answer to the second of three writes to a log.
+
+| Answer | C's `stdio` | `bash` | C++, Python, Perl | `cat` |
+|---|---|---|---|---|
+| `EINTR` | Loses the line, and exits with 0 | The same | Whole | Whole |
+| A count of 0 | Whole | Whole | Whole | Fails |
+
+Either would turn a position that a logger never reads into lost lines. Neither was kept.
+
+**Wrong guess: that a program which takes a lock is safe.** Only such a program can use a position on a shared file, since another machine's append makes it wrong even with no fault.
+But its lock came back sooner than its size. Of 100 threads that took a lock and appended during a pause, 84 had a wrong position in one run, and 5 in the next. That is the part which real programs meet, and it is cured.
+
+## What is left
+- **W3,** for an append with no lock that is begun while its node is away, if another machine has resized the file. The next append's position is right.
+- **W18 and L8,** as above.
