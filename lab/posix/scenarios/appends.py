@@ -294,6 +294,26 @@ def an_append_of_many_parts_stays_whole(a, b, c, *_):
 
 
 @root_scenario
+def no_other_machine_sees_half_of_a_synchronous_append(a, b, *_):
+    """Linux splits each of these after its first page."""
+    def append_records(write, path, mode, flag):
+        with open(os.open(path, os.O_RDWR | mode), "r+b", 0) as file:
+            for _ in range(30):
+                equal(write(file.fileno(), record, 0, flag | os.RWF_DSYNC), len(record))
+
+    shapes = [(0, os.RWF_APPEND), (os.O_APPEND, 0)]
+    writes = [it for it in ALL_WRITES if it != aio_write]
+    for number, (write, shape, record) in enumerate(itertools.product(writes, shapes, [b"r" * 5001, b"r" * 50001])):
+        (a / str(number)).touch()
+        writer, sizes = start(append_records, write, a / str(number), *shape), set()
+        while writer.is_alive():
+            sizes.add((b / str(number)).stat().st_size)
+        finish(writer)
+        equal((number, [size for size in sizes if size % len(record)]), (number, []))
+        equal((b / str(number)).read_bytes(), record * 30)
+
+
+@root_scenario
 def a_write_that_is_not_to_append_does_not(a, b, *_):
     for write in ALL_WRITES * HAS_NOAPPEND:
         with descriptor(a / "f", os.O_TRUNC | os.O_APPEND) as file:

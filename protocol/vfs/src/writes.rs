@@ -150,10 +150,8 @@ impl Vfs {
             if is_cached {
                 self.allow_for_sweep(vnode, len.next_multiple_of(PAGE_BYTES)).await?;
             }
-            let flags = WriteFlags {
-                sync: flags.sync || self.may_lack_descriptor(origin, &pages, fh, &aim).await,
-                ..flags
-            };
+            let may_be_later_piece = pages.writing.pauses.is_unfinished.get();
+            let is_sync = flags.sync || self.may_lack_descriptor(origin, &pages, fh, &aim).await;
             let closer = pages.writing.closes.closer(fh);
             self.client.wait_for_room(handle, data.len()).await?;
             let place = self.place(origin, &pages, handle, &aim, flags.append).await?;
@@ -179,11 +177,14 @@ impl Vfs {
                 offset.min(lands.start)..aim.end.max(lands.end)
             });
             let revoke = revocation(flags.clears_set_ids);
-            let saving = match () {
-                // An `FSYNC` follows the last piece of a cached write.
-                () if may_go_on && (!flags.sync || is_cached && place == Place::End) => Saving::WithNext,
-                () if flags.sync => Saving::Now,
-                () => Saving::Later,
+            // A write at the end may have `RWF_APPEND`, so its pieces are saved together, by the `FSYNC` that follows them.
+            let is_at_end = place == Place::End || self.client.size(vnode.ino()) == Some(offset);
+            let awaits_fsync = flags.sync && is_cached && is_at_end && (may_go_on || may_be_later_piece);
+            let saving = match is_sync && !awaits_fsync {
+                false if may_go_on => Saving::WithNext,
+                true if may_go_on && is_cached && place == Place::End => Saving::WithNext,
+                true => Saving::Now,
+                false => Saving::Later,
             };
             self.client.write(handle, place, data, revoke, saving).await?;
             if pages.writing.closes.closer(fh) != closer

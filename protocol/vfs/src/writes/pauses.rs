@@ -69,11 +69,12 @@ impl Vfs {
         pause
     }
 
-    /// Serves the node's own `fsync`.
+    /// Serves the node's own `fsync`. In a lapse no write gets a token anyway, and one that waited for the lock could not be killed.
     pub(super) async fn keep_paused(&self, vnode: Vnode) {
         if let Some(pages) = self.pages.of(vnode) {
             let (pauses, _idle) = (&pages.writing.pauses, pages.writing.pauses.idle());
-            pauses.changed.wait_until(|| pauses.wanted.get() == 0).await;
+            select(pin!(pauses.changed.wait_until(|| pauses.wanted.get() == 0)), pin!(self.until_lapse()))
+                .await;
         }
     }
 
