@@ -83,6 +83,20 @@ def many_dirty_pages_do_not_keep_the_page_behind_them_in_sight(a, b, *_):
 
 
 @scenario
+def nor_do_they_hang_a_node_whose_lease_ends_amid_their_recall(a, b, *_):
+    sh("truncate --size 513M f", a)
+    with Actor(b, "m = Mapping(os.open('f', O_RDWR), 513 << 20, True)") as job, Actor(a) as saver:
+        job.does("m.store(0, b's'), m.sync()", "for at in range(512): m.store(at << 20, b's' * (1 << 20))")
+        saver.begins("os.pwrite(f := os.open('f', O_WRONLY), b'n', 512 << 20), os.close(f)")
+        time.sleep(0.05)
+        with down(1, by="pause"):
+            equal(saver.answer(), (1, None))
+        job.begins("m.load(512 << 20, 1)")
+        assert job.answer() in (b"n", b"")
+    (a / "f").unlink()
+
+
+@scenario
 def a_copy_does_not_stop_at_the_old_end_of_a_file(*dirs):
     a, b = dirs[0], dirs[2]
     for by in "pause", "kill":

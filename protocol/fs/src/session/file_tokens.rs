@@ -3,9 +3,11 @@
 //! A recall has three steps. The kernel finishes the write that it is in the middle of. It then hands over its dirty pages
 //! and drops them all. Last, the writes are committed, or are stranded if they cannot be.
 
+use std::pin::pin;
 use std::rc::Rc;
 use std::time::Duration;
 
+use futures::future::select;
 use larkfs_base::Ino;
 use larkfs_meta::{Answer, Fact, Purpose, Query, Serial, Token, WriteMode};
 
@@ -138,7 +140,9 @@ impl Session {
         if map {
             self.let_go_of_map(ino);
             if has_pages {
-                self.0.kernel.drop_pages(ino).await;
+                // If the lease ends, its own drop takes over. The stores then need a new token, which must not wait for this.
+                let has_lapsed = file.changed.wait_until(|| tenure.is(Activity::DroppingOldPages));
+                select(self.0.kernel.drop_pages(ino), pin!(has_lapsed)).await;
             }
         }
         // Appends go with the pages too. They may have been shown in their places, so no other's must come before them.
