@@ -40,6 +40,10 @@ The price is that such a program, even a killed one, ends only when its node is 
 | One helper with its own memory | One file's `munmap` would hold up the probes of all others. |
 | **Fork a small process at the start, and fork that for each probe** | Chosen. The probe answers, and then waits in its own exit. |
 
+## A recall that outlived its lease
+`many_dirty_pages` of `keeper.py` hung in 3 runs of 16, and later in 1 of 13. A recall was waiting for more stores than the buffer holds when the lease ended. Those could then be saved or fenced only with a new token, and none is asked for during a recall.
+The first guess was that the node had to hold the Write token, and three runs with that passed. Pausing the node in the middle of the recall hung it at once. A recall now stops waiting for its drop when the lease ends, and that test has passed five times of five.
+
 ## Direct input into a mapping (L13)
 Linux drops a pinned page like any other, and says nothing. Waiting for the pin would be a right answer, but only `POSIX_FADV_DONTNEED` respects pins, and it also spares every page that is mapped. No call unmaps without dropping.
 

@@ -126,8 +126,6 @@ A stopped node's mount point read as an empty directory, and `rsync --delete` be
 Where no keeper is left, the new mount goes on top of the dead one, and at most one stays beneath.
 
 ## What is left
-- **A hang with many dirty pages.** In `keeper.py`, `many_dirty_pages_do_not_keep_the_page_behind_them_in_sight` hung in 3 of 16 runs, once at c158f1a4 and twice at 496b0809. The program waited for a fill, one of the node's own drops
-  for a page, and the node's own `fsync` for its answer. The cause is unknown.
 - **One more `copy_file_range` has returned 0 at an old end** under stress, 2 s after its node's pause ended and 1 s after another node was killed (seed 1474919906). The cause is unknown. The bar
   now also waits until the managers have the node down for each open file's size, but nothing shows that this was it.
 - **Sleep.** `before-sleep` is a lapse. A program that then waits for a page cannot be frozen, so by the kernel's source a machine that is busy on larkfs will refuse to sleep. No real sleep was tried.
