@@ -42,6 +42,9 @@ Linux splits a cached write after a first page that it lacks, and a direct one a
 
 A direct append of 256 bytes or more costs one look at its thread's `syscall`, to count its parts. Before that, 12 of 53,038 records of 300 parts were torn, and afterwards none of 8,218.
 A recall first waited only 250 ms for a call to end. The model tore a record whose first piece was waiting for a sweep, so it now waits up to 4 s for a call that is known to need no other machine.
+**A synchronous append could be read in part, with no fault.** The outside check saw it once. A write that aims at the true end is not asked for its flags, so `RWF_APPEND` passed for a plain write, and `O_DSYNC` committed each piece by itself.
+A forced test then saw dozens of half records in 30 appends. Now the pieces of any cached write at the end are left to the `FSYNC` that follows them. Such an append still counts as a plain write in a lapse, and fails if it is overtaken.
+
 An asynchronous append of that length is always taken to have further pieces. So the node no longer raises `fs.fuse.max_pages_limit` for its mount, as the old one did: at the kernel's own limit, none of 1,200 lines of 400 parts was torn (W9).
 
 `RWF_APPEND` is not passed on either. It matters only if a write aims at a size that the kernel has had and that is now false. One build lost 3 of 353 appends through io_uring, and had two faults.
@@ -55,6 +58,11 @@ The split also hid the end of a commit in SQLite's log, which is known by its le
 Giving every fenced file a new vnode would have failed SQLite for good after one lost lock, and every reader with it. So only a vnode that has been stored to, and has no read-only handle, is retired.
 A handle whose writes were lost can no longer read: the stress test saw one read its old bytes after a crash. A lost lock's holder can, except that a user of SQLite's WAL mode or of LMDB cannot read a file that has changed.
 Such a reader makes no other call that could fail, and showed rows from outside its snapshot. Nor may another program on its machine fill those pages for it.
+
+## Killed writers, and too many writers
+The drill `kill-callers` left a killed program alive on a node that was cut off, once in 29 rounds. I guessed at another program's call, but the inode's lock was held by the node's own `fsync`, for a recall that could not end. That pause now ends at a lapse, when no write gets a token anyway.
+
+A write that is refused for its user's share waited for the sweep of its pages, and kept its bytes meanwhile. With 1,300 writers the node grew to 1,055 MiB. It is now answered at once, which gives 797 to 879.
 
 ## Restarts
 The client writes down its locks, its failed handles, and for each written file whether anything is unsaved (`fs/notes.rs`). A successor sets those up as under the old lease, and the rules for a lapse do the rest.

@@ -195,6 +195,10 @@ impl Vfs {
             Ok(())
         }
         .await;
+        // Its bytes would stay in memory for as long as it waited for the sweep. The kernel distrusts its pages by itself.
+        if written == Err(Error::OutOfMemory) && !pages.may_have_stores() {
+            return written;
+        }
         let grows = written.is_ok() && aim.end > *self.kernel_sizes(vnode).start();
         let is_in_pages = stale.is_none();
         if let Some(stale) = stale.or(pages.may_have_refilled(&aim).then(|| aim.clone())) {
