@@ -13,6 +13,12 @@ dist: setup
 deb: dist
 	@packaging/build-deb target/dist/larkfs target
 
+rpm: dist
+	@scripts/setup rpm
+	@packaging/build-rpm "$$(packaging/build-deb target/dist/larkfs target)" target
+
+.PHONY: rpm
+
 # Licences and advisories of all dependencies. It fetches the advisory database.
 audit: setup
 	@[ -x target/tools/bin/cargo-deny ] || cargo install --quiet --locked --root target/tools cargo-deny
@@ -60,10 +66,11 @@ test-stalls: build
 	$(STALLS) --faults=calm,kill,cut,$(SICK) --at-leader
 	PATH=$(CURDIR)/target/release:$$PATH python3 lab/bugs/scripts/throughput/tiles_cost_of_a_node.py
 
-# The package, on three containers that boot systemd. It needs root, and takes two minutes once the program is built.
+# The packages, on three containers that boot systemd. It needs root, and takes five minutes once the program is built.
 test-package: dist
 	@scripts/setup package-test
 	packaging/test "$$(packaging/build-deb target/dist/larkfs target)"
+	packaging/test "$$(packaging/build-rpm "$$(packaging/build-deb target/dist/larkfs target)" target)"
 
 lint:
 	@scripts/setup tests

@@ -19,6 +19,9 @@ The role comes with each enrolment, so the configuration file is the truth. A dr
   Our first version asked for the standing too, and failed: a node that is being forgotten is `Lost`.
 - The cleaner's and repair's shares grew with the number of members, and the cache spilled to members drawn at random, of which two thirds were off.
 
+`larkfs nodes` first showed the role that a node asked for. A check found that a store which the groups could not spare then read as an idle cache, which an operator would switch off.
+It now shows the role in force.
+
 We expected status to stay `ok` through any power cut of caches. It does not if one of them has saved in the last five seconds: the stores then check whether the last fragment of each save arrived,
 and report 120 fragments as missing for one renewal. That doubt is real, so it stays.
 

@@ -1,7 +1,7 @@
 //! What a node can say of itself and its cluster.
 
 use larkfs_base::{NodeId, Timestamp};
-use larkfs_council::placement::missed;
+use larkfs_council::placement::{idle_caches, missed};
 use larkfs_council::{Health, Verdict};
 use larkfs_map::{Member, Readability, Standing, View};
 use serde::{Deserialize, Serialize};
@@ -97,15 +97,17 @@ impl Status {
             member.standing == Standing::Lost && is_all_readable && !missed.contains(node)
         };
         let nodes_replaced = map.members.iter().filter(is_replaced).count();
-        let caches = || map.members.iter().filter(|(_, member)| member.is_cache());
-        let caches_off = caches().filter(|(node, member)| !member.is_up() && !missed.contains(node)).count();
+        let mut caches = idle_caches(&map);
+        caches.retain(|node| map.members[node].is_cache());
+        let caches_up = caches.iter().filter(|&&node| map.is_up(node)).count();
+        let caches_off = caches.len() - caches_up;
         Status {
             health: health.verdict,
             data,
             concerns: health.concerns,
             nodes_up: map.members.keys().filter(|&&node| map.is_up(node)).count(),
             nodes: map.members.len() - nodes_replaced - caches_off,
-            caches_up: caches().filter(|(_, member)| member.is_up()).count(),
+            caches_up,
             caches_off,
             nodes_replaced,
             failures_tolerated: (health.verdict == Verdict::Ok).then(|| map.failures_tolerated()),

@@ -34,7 +34,10 @@ pub struct NodeSummary {
     pub name: String,
     pub address: SocketAddr,
     pub zone: Option<String>,
+    /// The one in force: a node is a store for as long as it holds anything.
     pub role: Role,
+    /// The one that it was started with.
+    pub wanted_role: Role,
     pub state: NodeState,
     /// Nobody waits for it: an operator has said so, or its machine is up with another disk.
     pub forgotten: bool,
@@ -177,7 +180,8 @@ impl Operator {
                 name: member.name.clone(),
                 address: member.address,
                 zone: member.zone.clone(),
-                role: member.role,
+                role: Role::Store,
+                wanted_role: member.role,
                 state,
                 forgotten: member.is_forgotten,
                 draining: member.standing == Standing::Draining,
@@ -186,14 +190,15 @@ impl Operator {
                 slots: slots.get(&id).copied().unwrap_or(0),
                 vitals,
             };
-            match state {
-                NodeState::Draining if member.is_cache() && summary.is_drained() => {
-                    summary.state = NodeState::Up
-                }
-                NodeState::Down if member.is_cache() && summary.duties() == 0 => {
-                    summary.state = NodeState::Off
-                }
-                _ => {}
+            // One that does not answer cannot say what it holds, and is judged by the map.
+            if member.is_cache() && summary.duties() == 0 && summary.vitals.as_ref().is_none_or(Vitals::is_empty) {
+                summary.role = Role::Cache;
+                summary.state = match state {
+                    NodeState::Draining if summary.vitals.is_some() => NodeState::Up,
+                    NodeState::Draining => NodeState::Slow,
+                    NodeState::Down => NodeState::Off,
+                    state => state,
+                };
             }
             summary
         });

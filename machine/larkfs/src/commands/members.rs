@@ -29,7 +29,7 @@ pub fn list(via: &Via) -> Result<()> {
             vitals(|it| it.shards_managed.to_string()),
             node.slots.to_string(),
             vitals(|it| it.version.clone()),
-            word(node.role),
+            word(node.role) + if node.role == node.wanted_role { "" } else { ", not yet a cache" },
         ]
     };
     let header =

@@ -99,6 +99,9 @@ fn a_store_that_the_groups_need_stays_one_until_another_is_added() {
     restart_as(&mut studio, 2, Role::Cache);
     studio.wait_until_ok(0, seconds(30.0));
     assert!(is_told(&studio, "must stay on as stores until there are 3 others: ws2"));
+    let NodeSummary { role, wanted_role, .. } = summary(&studio, 0, node);
+    assert_eq!((role, wanted_role, studio.status(0).caches_up), (Role::Store, Role::Cache, 0));
+    assert!(studio.node(0).operator().waves().unwrap().caches.is_empty());
 
     studio.role = Role::Store;
     drop(studio.add());
