@@ -24,6 +24,7 @@ use crate::volume::Volume;
 const READY_LIMIT: Duration = Duration::from_secs(180);
 const EXIT_LIMIT: Duration = Duration::from_secs(60);
 const PROBE_LIMIT: Duration = Duration::from_secs(20);
+const PROGRAM_LINK: &str = "program";
 const MAX_SEEDS: usize = 8;
 const FLIP_TRIES: usize = 100;
 const LOG_LINES_SHOWN: usize = 15;
@@ -177,6 +178,13 @@ impl Node<'_> {
         self.start_with(&[])
     }
 
+    /// The node runs this program from its next start on, in place of the cluster's.
+    pub fn install(&self, program: &Path) -> Result<()> {
+        let link = self.dir().join(PROGRAM_LINK);
+        let _there_may_be_none = fs::remove_file(&link);
+        std::os::unix::fs::symlink(program, &link).at(&link)
+    }
+
     /// Like `start`, with further options for this one run.
     pub fn start_with(&self, options: &[&str]) -> Result<()> {
         self.clear()?;
@@ -202,7 +210,8 @@ impl Node<'_> {
             fs::create_dir_all(&dir).at(&dir)?;
         }
         let log = File::options().create(true).append(true).open(self.log_file()).at(&self.dir())?;
-        let mut command = self.command(self.cluster.binary());
+        let mut command = self
+            .command(fs::read_link(self.dir().join(PROGRAM_LINK)).unwrap_or(self.cluster.binary().into()));
         command
             .arg("node")
             .arg("--data")

@@ -1,6 +1,6 @@
 //! What a node can say of itself and its cluster.
 
-use larkfs_base::{NodeId, Timestamp};
+use larkfs_base::{Level, NodeId, Timestamp};
 use larkfs_council::placement::{idle_caches, missed};
 use larkfs_council::{Health, Verdict};
 use larkfs_map::{Member, Readability, Standing, View};
@@ -26,6 +26,8 @@ pub struct Status {
     pub cluster: String,
     pub node: NodeId,
     pub map_version: u64,
+    /// Of the formats that the cluster stores and sends.
+    pub level: Level,
     pub council: Vec<NodeId>,
     pub council_leader: Option<NodeId>,
     pub shards: usize,
@@ -114,6 +116,7 @@ impl Status {
             cluster: map.cluster.to_string(),
             node: view.me(),
             map_version: map.version,
+            level: map.level,
             council: map.council.seats.iter().map(|seat| seat.node).collect(),
             council_leader,
             shards: map.shards.len(),

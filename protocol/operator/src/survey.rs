@@ -191,7 +191,10 @@ impl Operator {
                 vitals,
             };
             // One that does not answer cannot say what it holds, and is judged by the map.
-            if member.is_cache() && summary.duties() == 0 && summary.vitals.as_ref().is_none_or(Vitals::is_empty) {
+            if member.is_cache()
+                && summary.duties() == 0
+                && summary.vitals.as_ref().is_none_or(Vitals::is_empty)
+            {
                 summary.role = Role::Cache;
                 summary.state = match state {
                     NodeState::Draining if summary.vitals.is_some() => NodeState::Up,

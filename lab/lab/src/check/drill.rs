@@ -87,6 +87,8 @@ pub enum Drill {
     TruncatedDatabase,
     /// A copy of a node's disk is started again and again. It must be refused, and the node must keep its lease
     Clone,
+    /// All nodes but one get the program $LARKFS_NEXT, one at a time, and then the old one again. Then all get the new one
+    Upgrade,
 }
 
 impl Drill {
@@ -124,7 +126,7 @@ impl Drill {
             Drill::RebootWave if nodes >= 5 => 2,
             Drill::TwoDown | Drill::Partition => 2,
             Drill::ThreeDown | Drill::PartialCut => 3,
-            Drill::KillAll | Drill::Blackout | Drill::Flicker => nodes,
+            Drill::KillAll | Drill::Blackout | Drill::Flicker | Drill::Upgrade => nodes,
             _ => 1,
         }
     }
@@ -134,7 +136,7 @@ impl Drill {
         use Drill::*;
         use OutageKind::*;
         match self {
-            Calm | FullDisk | BitFlips | Clone => &[],
+            Calm | FullDisk | BitFlips | Clone | Upgrade => &[],
             LostLargePackets | LostPackets | NoTcp => &[Absence],
             StalledDisk | HungDisk => &[SickDisk],
             Pause | Cut | OneWayCut | PartialCut | Partition | SlowLink => &[Absence],
@@ -194,6 +196,7 @@ impl Drill {
             }
             match self {
                 Drill::KeyChange => change_key(cluster, victims[0], others, span)?,
+                Drill::Upgrade => super::upgrade::run(cluster, recording)?,
                 Drill::Clone => start_clones(victims[0], span)?,
                 _ if self.sickens() => self.hold_until_named(victims[0], others[0], span)?,
                 _ => sleep(span),
@@ -233,7 +236,7 @@ impl Drill {
         let drop_only = |packets| node.cut(&Cut { packets, ..Cut::default() });
         match self {
             Drill::Kill | Drill::KillLeader | Drill::GoneForGood => node.kill(Scope::NodeOnly),
-            Drill::Calm | Drill::KeyChange | Drill::CrashLoop => Ok(()),
+            Drill::Calm | Drill::KeyChange | Drill::CrashLoop | Drill::Upgrade => Ok(()),
             Drill::LostLargePackets => drop_only(Packets::LongerThan(1000)),
             Drill::LostPackets => drop_only(Packets::Percent(30)),
             Drill::NoTcp => drop_only(Packets::Tcp),
@@ -323,7 +326,7 @@ impl Drill {
             _ if self.needs_links() => return Ok(victims.iter().try_for_each(Node::heal)?),
             Drill::StalledDisk | Drill::HungDisk => return Ok(node.volume()?.unstall()?),
             Drill::FullDisk => return Ok(node.volume()?.unfill()?),
-            Drill::Calm | Drill::BitFlips => return Ok(()),
+            Drill::Calm | Drill::BitFlips | Drill::Upgrade => return Ok(()),
             Drill::PowerLoss | Drill::DiskErrors => {
                 node.kill(Scope::NodeOnly)?;
                 node.volume()?.restore_power()?;

@@ -41,7 +41,7 @@ pub struct Local {
     /// A new directory, kept with its records, logs and verdict if the check fails [default: a temporary one]
     #[arg(long)]
     dir: Option<PathBuf>,
-    /// The faults, in turn [default: all; those of links and disks need root]
+    /// The faults, in turn [default: all but upgrade; those of links and disks need root]
     #[arg(long, value_delimiter = ',')]
     faults: Vec<Drill>,
     /// How many times to go through them
@@ -106,6 +106,7 @@ impl Local {
                 self.nodes >= 5 || !matches!(drill, Drill::GoneForGood | Drill::Retire | Drill::Forget)
             });
             self.faults.retain(|&drill| self.zones > 0 || drill != Drill::ZoneLoss);
+            self.faults.retain(|&drill| drill != Drill::Upgrade);
         }
         let temporary = || env::temp_dir().join(format!("larkfs-check-{:08x}", fastrand::u32(..)));
         let dir = self.dir.clone().unwrap_or_else(temporary);

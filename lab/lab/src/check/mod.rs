@@ -5,6 +5,7 @@ mod drill;
 mod local;
 mod operator;
 mod steps;
+mod upgrade;
 mod verdict;
 
 use anyhow::Result;

@@ -8,7 +8,7 @@ use std::io;
 use std::net::SocketAddr;
 
 use larkfs_base::codec::Malformed;
-use larkfs_base::{ClusterId, DiskFormat, ReplicaId, codec};
+use larkfs_base::{ClusterId, DiskFormat, Level, ReplicaId, codec};
 use larkfs_host::disk::{Disk, read_with_retries};
 use larkfs_host::{Host, Lane};
 use serde::{Deserialize, Serialize};
@@ -44,12 +44,12 @@ pub enum Phase {
 }
 
 impl Identity {
-    /// `None` for an empty directory. It changes nothing, except to shut out the older release that wrote the directory.
+    /// `None` for an empty directory. It changes nothing, except to shut out a release that this one no longer speaks to.
     pub async fn read(host: &Host) -> Result<Option<Identity>, JoinError> {
         let disk = host.machine().disk();
         let found = host.blocking(Lane::Upkeep, move || Identity::read_from(&*disk)).await?;
         let Some((identity, format)) = found else { return Ok(None) };
-        if format != DiskFormat::of_this_build() {
+        if ![Level::OLDEST_SPOKEN, Level::NEWEST].map(format_of).contains(&format) {
             identity.write(host).await?;
         }
         Ok(Some(identity))
@@ -61,13 +61,32 @@ impl Identity {
 
     /// Durable when it returns.
     pub async fn write(&self, host: &Host) -> io::Result<()> {
-        let (disk, raw) = (host.machine().disk(), self.raw());
-        host.blocking(Lane::Upkeep, move || raw.write(&*disk)).await
+        self.write_at(host, Level::OLDEST_SPOKEN).await
+    }
+
+    /// For a cluster that has reached `level`. Until that is the newest, the release before this one can still read all that
+    /// the directory holds, and so may have it back. The format never falls.
+    pub async fn write_at(&self, host: &Host, level: Level) -> io::Result<()> {
+        let (disk, mut raw) = (host.machine().disk(), self.raw());
+        let write = move || {
+            let is_older =
+                |found: Option<RawIdentity>| found.is_none_or(|it| it.format != DiskFormat::of_this_build());
+            if level < Level::NEWEST && RawIdentity::read(&*disk).is_ok_and(is_older) {
+                raw.format = format_of(Level::OLDEST_SPOKEN);
+            }
+            raw.write(&*disk)
+        };
+        host.blocking(Lane::Upkeep, write).await
     }
 
     fn raw(&self) -> RawIdentity {
         RawIdentity { format: DiskFormat::of_this_build(), fields: codec::encode(self) }
     }
+}
+
+/// A level before the newest has been released, and so has no fingerprint.
+fn format_of(level: Level) -> DiskFormat {
+    if level == Level::NEWEST { DiskFormat::of_this_build() } else { DiskFormat(level.0.into()) }
 }
 
 /// The file's record, in any format. These calls block.

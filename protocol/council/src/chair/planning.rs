@@ -314,6 +314,10 @@ impl Chair {
                 }
             }
             health.concerns.extend(self.outlook(&map, now));
+            if let older @ [_, ..] = &draft.awaited_for_upgrade()[..] {
+                let concern = "an upgrade is under way, and can be undone until these have it too";
+                health.concerns.push(format!("{concern}: {}", names(&map, older)));
+            }
             health.concerns.extend(roles::advice(&draft, self.local.host().wall_clock()));
             (now, map.version, health)
         });

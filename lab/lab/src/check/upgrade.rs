@@ -1,0 +1,62 @@
+//! The drill `upgrade`, which needs two builds of different levels. `lab/formats/mixed-versions` makes those, and runs it.
+
+use std::env;
+use std::path::{Path, PathBuf};
+use std::process::Stdio;
+
+use anyhow::{Context, Result, ensure};
+use larkfs_check::{Line, Outage, OutageKind, PosixMount, Recording};
+use larkfs_cluster::{Cluster, Node};
+
+/// The first node keeps running until the very end, so that a program on its mount sees every mixture.
+pub fn run(cluster: &Cluster, recording: &Recording) -> Result<()> {
+    let new =
+        PathBuf::from(env::var_os("LARKFS_NEXT").context("this drill needs a program in $LARKFS_NEXT")?);
+    let (old, nodes) = (cluster.binary(), cluster.nodes());
+    let (first, others) = (nodes[0], &nodes[1..]);
+    let level = |node: Node| node.status()?["level"].as_u64().context("status names no level");
+    let replace = |node: Node, program: &Path, while_down: &dyn Fn() -> Result<()>| {
+        node.await_turns(&[node])?;
+        let from = PosixMount::wall_clock();
+        let outcome = node.stop().map_err(anyhow::Error::from).and_then(|()| {
+            while_down()?;
+            node.install(program)?;
+            Ok(node.restart()?)
+        });
+        let until = PosixMount::wall_clock();
+        recording.note(Line::Outage(Outage { node: node.index(), kind: OutageKind::Crash, from, until }));
+        outcome
+    };
+
+    let old_level = level(first)?;
+    for program in [&*new, old, &*new] {
+        others.iter().try_for_each(|&node| replace(node, program, &|| Ok(())))?;
+        ensure!(level(first)? == old_level, "the level rose while a node had the old program");
+        let is_told = first.status()?["concerns"].to_string().contains("an upgrade is under way");
+        ensure!(is_told == (program == new), "status is wrong about the upgrade");
+        eprintln!("all but the first node run {}", program.display());
+    }
+    eprintln!("upgrading the first node");
+    // For such a program to end.
+    std::thread::sleep(std::time::Duration::from_secs(10));
+    replace(first, &new, &|| Ok(()))?;
+    ensure!(level(first)? > old_level, "the level has not risen");
+
+    let last = others[others.len() - 1];
+    replace(last, &new, &|| ensure_refusal(cluster, last))
+}
+
+fn ensure_refusal(cluster: &Cluster, node: Node) -> Result<()> {
+    let mut old = node.command(cluster.binary());
+    old.args(["doctor", "--new", "--listen", &node.address().to_string()]).stderr(Stdio::inherit());
+    old.arg("--data")
+        .arg(node.data_dir())
+        .arg("--mount")
+        .arg(node.mount())
+        .arg("--key-file")
+        .arg(cluster.key_file());
+    let said = String::from_utf8(old.output()?.stdout)?;
+    let is_refused = said.lines().any(|line| line.starts_with("FAIL  data") && line.contains("format"));
+    ensure!(is_refused, "the old program would take a directory of the new level:\n{said}");
+    Ok(())
+}
