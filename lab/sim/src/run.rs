@@ -5,7 +5,7 @@ use std::time::Duration;
 
 use larkfs_base::{Ino, NodeId, PARITY_FRAGMENTS};
 use larkfs_check::{Event, History, Promise, Report, check};
-use larkfs_map::Petition;
+use larkfs_map::{Petition, Readability};
 use larkfs_node::{DataState, Status, Verdict as Health};
 use larkfs_operator::{Checked, Condition, Place};
 use larkfs_world::DiskImage;
@@ -245,14 +245,19 @@ fn accept_loss(studio: &mut Studio) -> Result<(), String> {
     let State::Up { node, .. } = &station.state else {
         unreachable!("it was chosen among those that are up")
     };
-    let (operator, host, gone) = (node.operator().clone(), node.view().host().clone(), gone(studio));
+    let (operator, view, gone) = (node.operator().clone(), node.view().clone(), gone(studio));
     let _operator_at_work = station.computer.spawn(async move {
+        let host = view.host();
         while operator.petition(&Petition::WriteOff(Vec::new())).await.is_err() {
             host.sleep(STATUS_PERIOD).await;
         }
         loop {
             host.sleep(STATUS_PERIOD).await;
             let round = operator.accept_losses().await;
+            // The command ends there, and is run again only if status asks for it.
+            if round.is_final() && round.segments == 0 {
+                view.map_changed().wait_until(|| view.map().readability >= Readability::Unavailable).await;
+            }
             // The command then asks for the machines that are down to be started, or named with `--gone`.
             if round.shards_pending == 0 && !round.is_final() && !gone.is_empty() {
                 let nodes = operator.survey(false).await.nodes.into_iter();

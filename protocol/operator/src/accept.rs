@@ -16,6 +16,8 @@ use crate::{CALLS_AT_ONCE_MAX, Operator};
 
 const RECORDS_PER_STEP: usize = 256;
 const ANSWER_TIME_MAX: Duration = Duration::from_secs(4);
+/// Every shard has just answered, so one that is late now is only slow. To ask them all again would slow it more.
+const PROOF_TIME_MAX: Duration = Duration::from_secs(20);
 
 /// What came of one round of acceptance, in one shard or in all.
 #[derive(Debug, Clone, Copy, Default, PartialEq, Eq, Serialize, Deserialize)]
@@ -41,6 +43,7 @@ struct AcceptLosses {
     shard: ShardId,
     /// The shard counts as pending until it has looked into the suspicions up to this version of the map.
     last_suspicion: u64,
+    needs_quorum: bool,
     complaint: bool,
 }
 
@@ -52,12 +55,24 @@ impl Request for AcceptLosses {
 impl Operator {
     /// Accepts every loss that is on record now, except those that a node which is only down may undo.
     /// The files stay, and reads of their lost parts go on failing.
+    ///
+    /// A deposed manager could find no record, and so say that nothing is left to wait for. To rule that out takes a commit in
+    /// every shard, and this is called again and again while the cluster mends. So only a round that seems final is proved.
     pub async fn accept_losses(&self) -> Acceptance {
+        let first = self.ask_every_shard(false).await;
+        if !first.is_final() {
+            return first;
+        }
+        let proved = self.ask_every_shard(true).await;
+        Acceptance { segments: proved.segments.saturating_add(first.segments), ..proved }
+    }
+
+    async fn ask_every_shard(&self, needs_quorum: bool) -> Acceptance {
+        let limit = if needs_quorum { PROOF_TIME_MAX } else { ANSWER_TIME_MAX };
         let (shards, last_suspicion) = (self.view.map().shards.len(), self.view.map().last_suspicion());
         let ask = async |shard| {
-            let request = |complaint| AcceptLosses { shard, last_suspicion, complaint };
-            let reply =
-                self.view.host().timeout(ANSWER_TIME_MAX, self.managers.router().call(shard, request));
+            let request = |complaint| AcceptLosses { shard, last_suspicion, needs_quorum, complaint };
+            let reply = self.view.host().timeout(limit, self.managers.router().call(shard, request));
             reply
                 .await
                 .ok()
@@ -86,8 +101,9 @@ impl Operator {
 }
 
 async fn accept(view: View, manager: Rc<Manager>, ask: AcceptLosses) -> Result<Acceptance, Redirect> {
-    // A manager that has been deposed could find no record, and so say that nothing is left to wait for.
-    manager.barrier().await?;
+    if ask.needs_quorum {
+        manager.barrier().await?;
+    }
     let is_pending =
         manager.applied(|state| state.loss_summary()).await.verified_through < ask.last_suspicion;
     let (mut from, mut segments, mut segments_unsalvaged) = (SegmentId::default(), 0, 0);
@@ -104,7 +120,9 @@ async fn accept(view: View, manager: Rc<Manager>, ask: AcceptLosses) -> Result<A
         };
         let due: Vec<&Loss> =
             manager.applied(|state| page.iter().filter(|it| is_due(state, it)).collect()).await;
-        manager.record(|draft| due.iter().for_each(|loss| draft.accept_loss(loss.segment.id))).await?;
+        if !due.is_empty() {
+            manager.record(|draft| due.iter().for_each(|loss| draft.accept_loss(loss.segment.id))).await?;
+        }
         segments += due.len() as u64;
         segments_unsalvaged +=
             manager.applied(|state| page.iter().filter(|it| is_unsalvaged(state, it)).count() as u64).await;
