@@ -1231,11 +1231,13 @@ The promise that files come back from copies that were taken in turn was [withdr
 
 | Test | Change | Verdict |
 |---|---|---|
-| Five tests of remnants in `store/tests/disk.rs`, eight in `restoring.rs`, and two planted bugs | Deleted with the remnants. The tests of copying back from old segments stay | Sound, by a second person. No test is left of a disk of ea180212 that has remnants |
+| Five tests of remnants in `store/tests/disk.rs`, eight in `restoring.rs`, and two planted bugs | Deleted with the remnants. The tests of copying back from old segments stay | Sound, by a second person. No test was left of a disk of ea180212 that has remnants. `a_remnant_of_an_earlier_release_is_an_ordinary_fragment` now opens one such cell |
 | `no_file_is_lost_that_moves_while_running_machines_are_copied_in_turn`, `files_from_before_a_round_of_backups_are_not_moved_during_it`, and `restore` in `lab/outside/aimed.py` | Same seeds and steps. Each file must read right, or be named as lost | Sound: the promise was withdrawn, and the files that fail must be just those that are named |
 | `sim --disaster` | An old file may be lost, if it is named, unless all disks were copied at one moment and all are put back. In that case it is stricter: a full disk is no excuse any more | Sound, for the same reason |
 | `a_long_read_gives_what_lies_before_lost_bytes_and_then_fails` | It wiped three machines that happened to hold the file. It now picks three that do | Sound. It asserts the same |
 | The planted bug `copies-need-know-no-reign` | Became `stamps-do-not-leap`, with the rule | Sound, judged from this row alone |
+| `operations/backups_and_new_images.py` | After copies in turn, small files may be named as lost. Every other file must read right, and no large one may be named | |
+| The simulator's operator after three empty disks | It asked every shard twice a second for ever. It now stops where `accept-loss` does, and begins again if the cluster has unreadable files. The limit and the health that is required are the same | |
 
 ## The new mount's last failures
 Whoever gave a verdict here did not write the change.

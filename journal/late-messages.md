@@ -20,6 +20,19 @@ On a later build with a longer limit, 410000041 and 410000221 were healthy after
 In that kind of run, 73% of all messages are the replicas' mail. Shards could take their steps on the shared heartbeat, and so share their messages. That was not tried:
 it would add up to 100 ms to each step of every real move, and on a real link the messages of one burst already share their packets.
 
+### H37: the waiting kept up the stalls
+The doubts were not the cause. In seed 510100119, on the new client, all moves and elections were over after 40 s, and status then named lagging replicas for the other 80.
+Each round of `accept-loss` made a commit in all 64 shards, twice a second, to prove that their managers were not deposed. By our estimate that is 50 messages a second on each connection, which keeps a third of them held up. Some replica was therefore always 3 s behind.
+The command waited for one round in which all answered within 4 s, and the simulator's operator went on asking even after that.
+
+| `sim --new-mount --stragglers 8000` | Of 510100072, 510100112 and 510100119, still failing | Of the 200 from 510100000 |
+|---|---|---|
+| Before | 3 | 3 |
+| The simulator's operator stops where the command does | 2 | Not run |
+| And a round makes no commit, unless it seems final. Then a second one proves that, with 20 s for each answer | 1 | 1 |
+
+The last one is slow and not stuck: its changes of members took 100 of the 120 s. Each step of a move waits for followers that have answered in the last half second, and each stall of up to 8 s holds up the steps of all shards.
+
 ## Cramped disks
 | Seed | Finding |
 |---|---|

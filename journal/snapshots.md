@@ -88,4 +88,19 @@ Twelve cramped seeds missed `history-keeps-its-room`, so a test that writes twic
 | `du` | 0.08 to 0.15 | 0.20 to 0.32 |
 
 The new mount's run came first. `du` then sent one request for each directory and shard, and its buckets had 64 inodes instead of 16. Those two changes were not timed apart.
-Not measured: a million files, and what a snapshot each second costs the peak's saves.
+
+A later run, on the new mount with the disks in memory, on four cores of a busy host: `scripts/bench-history --files 100000 --capacity 2GiB --fill 0.78`.
+
+| | Target | Measured |
+|---|---|---|
+| `restore` of 100,096 files, with the disks 80% full and nothing copied | 60 s | 16.8 s |
+| The largest node's memory at 10, 110, 210, 310 and 410 pinned snapshots | No growth | 239, 238, 237, 237 and 237 MB |
+| `changes`; `backup`, recycling | 5 s, at a million files | 0.12 to 0.20 s; 0.19 to 0.24 s |
+| `backup`, linking every file | The same | 5.9 s, so about a minute at a million: **a miss** until `--keep` generations exist |
+| `du`, after a hundred changes | 0.1 s, at a million files | 0.06 to 0.11 s |
+| `du` of 10,511 empty directories, as many as a million files have in this benchmark | | 0.034 to 0.076 s |
+
+The last two rows add up to about 0.1 s for a million files, so that target is too close to call. With 10,000 files, memory went from 73 to 82 MB over the same 400 snapshots, which we take for caches that were not yet full.
+A plain tree needs one link for each file, so the miss could only be moved: the first backup could make all `--keep` trees at once. That was not built, since it makes the first run longer by just as much.
+
+Not measured: a million files, since the busy host made only 580 a second, and what a snapshot each second costs the peak's saves.
