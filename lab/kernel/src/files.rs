@@ -8,8 +8,8 @@ use std::rc::Rc;
 use larkfs_base::Bytes;
 use larkfs_fs::{Attr, Lock, LockFamily, LockOwner, Seek, XattrMode};
 use larkfs_vfs::{
-    AllocateMode, AttrChange, Fh, OpenFlags, OpenReply, Origin, ReadInto, Result, SystemCall, Time, Vfs,
-    Vnode, WriteFlags,
+    AllocateMode, AttrChange, Fh, Keeper, OpenFlags, OpenReply, Origin, ReadInto, Result, SystemCall, Time,
+    Vfs, Vnode, WriteFlags,
 };
 
 use crate::inodes::Inode;
@@ -134,8 +134,8 @@ impl File {
     /// `sendfile`, which goes by the size and the pages that the kernel has, even with direct I/O.
     pub async fn send(&self, offset: u64, len: usize) -> Result<Vec<u8>> {
         let ((thread, inode, _), end, mut bytes) = (self.begin(), offset + len as u64, Vec::new());
-        if thread.linux.is_barred() {
-            thread.stat(inode, None).await?;
+        while thread.linux.is_barred() && thread.stat(inode, None).await?.size > inode.size() {
+            thread.linux.host.sleep(std::time::Duration::from_millis(1)).await;
         }
         for (index, part) in parts_of(offset..end) {
             let in_file = || inode.size().saturating_sub(index * PAGE_BYTES).clamp(part.start, part.end);

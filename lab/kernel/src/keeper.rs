@@ -22,11 +22,6 @@ pub(crate) struct KeeperState {
 }
 
 impl Linux {
-    /// Whether `sendfile` must pass its file's gate.
-    pub(crate) fn is_barred(&self) -> bool {
-        self.keeper.recovered.get() < self.lapses()
-    }
-
     pub(crate) fn lapse_if_due(&self) {
         if self.keeper.deadline.get().is_none_or(|deadline| self.host.now() < deadline) {
             return;
@@ -61,6 +56,10 @@ impl Keeper for Linux {
 
     fn note_recovery(&self, lapses: u64) {
         self.keeper.recovered.set(lapses);
+    }
+
+    fn is_barred(&self) -> bool {
+        self.keeper.recovered.get() != self.lapses()
     }
 
     fn allows_timeouts(&self) -> bool {

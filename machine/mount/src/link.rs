@@ -156,6 +156,10 @@ impl Keeper for Link {
         self.connection.keepers_bell.ring();
     }
 
+    fn is_barred(&self) -> bool {
+        self.connection.shared.is_barred.load(SeqCst) != 0
+    }
+
     fn sweep_time(&self, bytes: u64) -> Duration {
         SWEEP_TIME_PER_FILE + Duration::from_nanos(bytes.min(self.memory_bytes) / SWEPT_BYTES_PER_NANOSECOND)
     }

@@ -17,8 +17,11 @@ pub trait Keeper {
     /// How many lapses have begun. Their sweeps go on whatever the node does.
     fn lapses(&self) -> u64;
 
-    /// The kernel has the true size of every open file again.
+    /// The kernel has the true size of every open file again. The bar is set unless this is the latest lapse.
     fn note_recovery(&self, lapse: u64);
+
+    /// Whether `sendfile` must pass its file's gate.
+    fn is_barred(&self) -> bool;
 
     /// How long it takes to drop so much of one file.
     fn sweep_time(&self, bytes: u64) -> Duration;

@@ -22,7 +22,7 @@ pub(crate) const MARGIN: Duration = Duration::from_millis(500);
 type NotedVnodes = RefCell<BTreeMap<Vnode, Noted>>;
 
 pub(crate) struct Lapses {
-    view: View,
+    pub view: View,
     pub keeper: Rc<dyn Keeper>,
     pub notes: Notes,
     /// The deadline that the keeper was last given.

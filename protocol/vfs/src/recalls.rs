@@ -123,8 +123,14 @@ impl larkfs_fs::Kernel for Recalls {
         join_all(self.vfs().map(|vfs| vfs.kernel.catch_up())).map(drop).boxed_local()
     }
 
-    fn grow(&self, ino: Ino, _: u64) -> Forgetting {
-        self.settle(ino)
+    fn grow(&self, ino: Ino, size: u64) -> Forgetting {
+        let (settled, vfs) = (self.settle(ino), self.vfs().map(|vfs| (vfs.host.now() + WAIT_MAX, vfs)));
+        Box::pin(async move {
+            settled.await;
+            if let Some((_, vfs)) = vfs.filter(|(given_up_at, vfs)| vfs.host.now() >= *given_up_at) {
+                vfs.bar_if_behind(ino, size).await;
+            }
+        })
     }
 
     fn shrink(&self, ino: Ino, _: u64) -> Forgetting {

@@ -1,15 +1,17 @@
 //! Catching up after a lapse. `sendfile` and its kin go by the kernel's size without asking, so the keeper holds each such
 //! call until that is true, and goes on doing so until every open file has been settled.
 
-use std::cell::RefCell;
+use std::cell::{Cell, RefCell};
 use std::collections::BTreeMap;
 use std::rc::Rc;
 use std::time::Duration;
 
 use futures::{StreamExt, stream};
+use larkfs_base::Ino;
 use larkfs_map::View;
 
 use crate::ids::Vnode;
+use crate::lapses::MARGIN;
 use crate::notes::{Note, Noted};
 use crate::pages::FilePages;
 use crate::vfs::Vfs;
@@ -19,26 +21,32 @@ const SETTLINGS_AT_ONCE_MAX: usize = 32;
 const GRACE: Duration = Duration::from_millis(250);
 /// By then the keeper has long dealt with the calls that it was holding.
 const OUTGROWN_FOR: Duration = Duration::from_secs(10);
+const BAR_LOOK_INTERVAL: Duration = Duration::from_millis(1);
+const NO_LAPSE: u64 = u64::MAX;
 
 #[derive(Default)]
 pub(crate) struct Recovery {
+    /// How often the bar has been set with no lapse.
+    bars: Cell<u64>,
     outgrown: RefCell<BTreeMap<Vnode, Option<Noted>>>,
 }
 
 impl Vfs {
     /// Also keeps the deadline ahead.
     pub(crate) async fn recover_from_lapses(self: Rc<Self>, view: View) {
-        let (mut seen, mut _recovery) = (0, None);
+        let (mut seen, mut _recovery) = ((0, 0), None);
         loop {
-            let ended =
-                || self.lapses.deadline().map(|_| self.lapses.keeper.lapses()).filter(|&it| it != seen);
+            let counts = || (self.lapses.keeper.lapses(), self.recovery.bars.get());
+            let ended = || self.lapses.deadline().map(|_| counts()).filter(|&it| it != seen);
             seen = view.lease_changed().wait_for(ended).await;
-            self.pages.all().iter().for_each(|pages| pages.note_removal());
-            _recovery = Some(self.host.spawn_scoped(self.clone().recover(seen)));
+            let mut behind = self.pages.all();
+            behind.retain(|pages| !self.has_caught_up(pages));
+            behind.iter().for_each(|pages| pages.note_removal());
+            _recovery = Some(self.host.spawn_scoped(self.clone().recover(seen, behind)));
         }
     }
 
-    async fn recover(self: Rc<Self>, lapse: u64) {
+    async fn recover(self: Rc<Self>, (lapse, bars): (u64, u64), behind: Vec<Rc<FilePages>>) {
         let catch_up = async |pages: Rc<FilePages>| {
             let vnode = pages.vnode();
             // Otherwise the file could grow again, untold, once the bar had gone.
@@ -46,20 +54,43 @@ impl Vfs {
             self.settle_unasked(vnode).await;
             pages.caught_up_at_lapse.set(lapse);
         };
-        stream::iter(self.pages.all()).for_each_concurrent(SETTLINGS_AT_ONCE_MAX, catch_up).await;
+        stream::iter(behind).for_each_concurrent(SETTLINGS_AT_ONCE_MAX, catch_up).await;
         self.host.meters().add("mount_recoveries", 1);
         if !self.recovery.outgrown.borrow().is_empty() {
             self.host.sleep(GRACE).await;
         }
-        self.lapses.keeper.note_recovery(lapse);
+        if self.recovery.bars.get() == bars {
+            self.lapses.keeper.note_recovery(lapse);
+        }
         self.host.sleep(OUTGROWN_FOR).await;
         self.recovery.outgrown.take();
     }
 
+    /// Another machine's save is about to return. If the kernel could not be given its `size` in time, copies must be held.
+    pub(crate) async fn bar_if_behind(&self, ino: Ino, size: u64) {
+        let (keeper, give_up_at) = (&self.lapses.keeper, self.host.now() + MARGIN);
+        for pages in self.pages.all_of(ino) {
+            if *self.kernel_sizes(pages.vnode()).start() < size && self.has_caught_up(&pages) {
+                self.host.meters().add("mount_growths_barred", 1);
+                pages.caught_up_at_lapse.set(NO_LAPSE);
+                keeper.note_recovery(NO_LAPSE);
+                self.recovery.bars.update(|bars| bars + 1);
+                self.lapses.view.lease_changed().notify();
+            }
+            while !self.has_caught_up(&pages) && !keeper.is_barred() && self.host.now() < give_up_at {
+                self.host.sleep(BAR_LOOK_INTERVAL).await;
+            }
+        }
+    }
+
+    fn has_caught_up(&self, pages: &FilePages) -> bool {
+        pages.caught_up_at_lapse.get() == self.lapses.keeper.lapses()
+    }
+
     /// The kernel is about to raise its size of a file to `end`, if that is lower.
     pub(crate) fn note_outgrown(&self, vnode: Vnode, end: u64) {
-        let is_behind = |pages: Rc<FilePages>| pages.caught_up_at_lapse.get() != self.lapses.keeper.lapses();
-        if self.pages.of(vnode).is_some_and(is_behind) && *self.kernel_sizes(vnode).start() < end {
+        let is_behind = self.pages.of(vnode).is_some_and(|pages| !self.has_caught_up(&pages));
+        if is_behind && *self.kernel_sizes(vnode).start() < end {
             let note = || self.lapses.notes.write(&Note::Outgrown(vnode));
             self.recovery.outgrown.borrow_mut().entry(vnode).or_insert_with(note);
         }

@@ -119,8 +119,10 @@ impl Vfs {
         self.host.meters().add("mount_settlings", 1);
         self.vnodes
             .with(vnode, |it| it.newest_rights = it.newest_rights.max(Some((attr.version, rights_of(attr)))));
-        if !self.await_taking(vnode).await {
-            return false;
+        // A write's answer can only raise the size, so only a cut need wait for it.
+        let is_of_write = self.pages.of(vnode).is_some_and(|it| !it.writing.last_aim.borrow().is_empty());
+        if !is_of_write || *self.kernel_sizes(vnode).end() > attr.size {
+            self.await_taking(vnode).await;
         }
         let mut serving = None;
         let _resizing;
@@ -169,13 +171,11 @@ impl Vfs {
     }
 
     /// An answer that nothing can void would undo what is installed before it is taken in. Its caller has the inode's lock
-    /// until then. But so may, after it, somebody who is waiting for this. False if the caller is a writer that has yet to
-    /// raise the size: it first waits for the pages that it has written over.
-    async fn await_taking(&self, vnode: Vnode) -> bool {
+    /// until then. But so may, after it, somebody who is waiting for this. A writer first waits for the pages that it has
+    /// written over, and counts as the taker for as long as it may yet raise the size.
+    async fn await_taking(&self, vnode: Vnode) {
         let taker = || self.vnodes.get(vnode, |known| known.imposed_on).flatten();
-        let Some(mut passed) = taker().map(|_| self.kernel.touch(ErrandId::OTHER, vnode)) else {
-            return true;
-        };
+        let Some(mut passed) = taker().map(|_| self.kernel.touch(ErrandId::OTHER, vnode)) else { return };
         let (give_up_at, mut hurry_at) = (self.host.now() + PATIENCE, self.host.now() + STUCK_AFTER);
         while self.host.timeout(PEEK_INTERVAL, &mut passed).await.is_err()
             && let Some(thread) = taker()
@@ -186,14 +186,12 @@ impl Vfs {
             self.kernel.hurry(vec![thread]).await;
             hurry_at = self.host.now() + STUCK_AFTER;
             if self.may_yet_raise(vnode).await {
-                return false;
+                return;
             } else if self.host.now() >= give_up_at && self.has_shrunk(vnode).await {
                 self.note_locked(vnode);
-                self.settle_afresh_after(vnode, passed);
-                break;
+                return self.settle_afresh_after(vnode, passed);
             }
         }
-        true
     }
 
     async fn may_yet_raise(&self, vnode: Vnode) -> bool {
@@ -291,7 +289,7 @@ impl Vfs {
         let is_raised = |copy: KernelCopy| copy.size >= size;
         let has_risen = self.watch(vnode, raised.clone(), is_raised).await.is_none_or(is_raised);
         // A write may have raised it instead. The notice would then come late, perhaps after the next cut.
-        if pages.is_changing() || *self.kernel_sizes(vnode).start() >= size {
+        if *self.kernel_sizes(vnode).start() >= size {
             let _or_it_waits_for_a_page = self.host.timeout(PATIENCE, raised).await;
         }
         if has_risen && *self.kernel_sizes(vnode).end() >= size {

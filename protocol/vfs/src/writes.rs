@@ -253,9 +253,10 @@ impl Vfs {
             Either::Right(_) => return Err(Error::Interrupted),
         };
         pages.writing.pauses.is_unfinished.set(true);
+        self.lengthen_first(&pages, &attr).await;
         // The kernel would clear the rest of the last page, even in a pipe or a socket that has it.
         let last = attr.size..attr.size.next_multiple_of(PAGE_BYTES);
-        if pages.may_have(&last) {
+        if pages.may_have(&last) && self.kernel_sizes(vnode) != (attr.size..=attr.size) {
             let patience = if pages.may_have_stores() { STUCK_AFTER } else { PATIENCE };
             let _or_it_is_dirty = self.host.timeout(patience, self.detach(pages.sweep(last))).await;
         }

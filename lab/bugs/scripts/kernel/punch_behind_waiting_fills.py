@@ -10,7 +10,7 @@ PUNCH_HOLE, PTRACE_SEIZE = 3, 0x4206
 MADE, SAVED, IS_OVER = range(3)
 
 
-def ends(cluster, here, there, is_debugged):
+def ends(cluster, here, there, is_debugged, has_room):
     def make_holes(first):
         file = os.open(here, os.O_RDWR)
         for start in range(first * RECORD, SIZE - RECORD, 2 * RECORD):
@@ -38,7 +38,8 @@ def ends(cluster, here, there, is_debugged):
         children[:] = [child for child in children if not os.waitpid(child, os.WNOHANG)[0]]
         return not children
     save(here, b"a" * SIZE)
-    common.Path(f"/sys/fs/fuse/connections/{os.minor(os.stat(here).st_dev)}/max_background").write_text("1")
+    if not has_room:
+        common.Path(f"/sys/fs/fuse/connections/{os.minor(os.stat(here).st_dev)}/max_background").write_text("1")
     shared = memoryview(mmap.mmap(-1, PAGE)).cast("Q")
     children = [in_child(fill_holes)] + [in_child(lambda: make_holes(first)) for first in (1, 2)]
     for puncher in children[1:] if is_debugged else ():
@@ -52,8 +53,8 @@ def ends(cluster, here, there, is_debugged):
     return False
 
 
-def punches(cluster, a, b, c, is_debugged=False):
-    have_ended = all(ends(cluster, f"{a}{number}", f"{b}{number}", is_debugged) for number in range(ROUNDS))
+def punches(cluster, a, b, c, is_debugged=False, has_room=False):
+    have_ended = all(ends(cluster, f"{a}{number}", f"{b}{number}", is_debugged, has_room) for number in range(ROUNDS))
     return not have_ended, "the programs have ended" if have_ended else "the programs had not ended after 10 s"
 
 
@@ -62,4 +63,9 @@ def debugged_punches(cluster, a, b, c):
     return punches(cluster, a, b, c, True)
 
 
-main([punches, debugged_punches])
+def with_the_usual_room(cluster, a, b, c):
+    """The new mount lets the kernel send 65,535 requests at once, so no load of programs can hold a fill back there."""
+    return punches(cluster, a, b, c, has_room=True)
+
+
+main([punches, debugged_punches, with_the_usual_room])

@@ -1,8 +1,10 @@
 //! Mappings and `sendfile` ask nothing, and must see other machines' changes all the same.
 
-use larkfs_kernel::BusError;
+use std::time::Duration;
 
-use crate::cluster::cluster;
+use larkfs_kernel::{BusError, Settings};
+
+use crate::cluster::{cluster, cluster_with};
 
 #[test]
 fn a_mapping_shows_a_save_as_soon_as_that_has_returned() {
@@ -23,6 +25,20 @@ fn a_copy_goes_on_past_the_old_end() {
     for (end, record) in [(4, "two "), (8, "three")] {
         writer.append("log", record);
         assert_eq!(reader.on(&file, async move |it| it.send(end, 100).await).unwrap(), record.as_bytes());
+    }
+}
+
+/// The writer does not wait for ever for a kernel to take the new size.
+#[test]
+fn so_it_does_if_the_threads_of_its_node_get_no_core_for_seconds() {
+    const PAGE: usize = 4096;
+    let stall_max = Duration::from_secs(5);
+    let (_world, [writer, reader, ..]) = cluster_with(Settings { seed: 0, is_recent: true, stall_max });
+    writer.save("log", [1; PAGE]);
+    let file = reader.open("log");
+    for end in (PAGE..).step_by(PAGE).take(100) {
+        writer.append("log", [1; PAGE]);
+        assert_eq!(reader.on(&file, async move |it| it.send(end as u64, PAGE).await).unwrap().len(), PAGE);
     }
 }
 

@@ -13,7 +13,7 @@ use std::time::Duration;
 use futures::FutureExt;
 use futures::future::{Either, Shared, join_all, select};
 use larkfs_base::Rope;
-use larkfs_fs::{Allocate, PinnedPages, WriteMode};
+use larkfs_fs::{Allocate, Attr, PinnedPages, WriteMode};
 use larkfs_host::Signal;
 use scopeguard::ScopeGuard;
 
@@ -21,7 +21,7 @@ use super::revocation;
 use crate::error::{Error, Result};
 use crate::ids::{ErrandId, Fh, Vnode};
 use crate::kernel::{Finished, SystemCall};
-use crate::pages::{FilePages, PAGE_BYTES, overlap};
+use crate::pages::{FilePages, PAGE_BYTES, STUCK_AFTER, overlap};
 use crate::rights::keeps_set_ids;
 use crate::settling::PATIENCE;
 use crate::types::Origin;
@@ -46,6 +46,16 @@ pub(crate) struct Hole {
     grows: bool,
     is_answered: Cell<bool>,
     round: RefCell<Option<Shared<Finished>>>,
+}
+
+impl Hole {
+    /// Where its part of `bytes` starts, and what the file had there. `bytes` starts a page.
+    async fn replaced_in(&self, bytes: Range<u64>) -> Result<(u64, Rope)> {
+        let (start, end) = (self.bytes.start.max(bytes.start), self.bytes.end.min(bytes.end));
+        let skipped = start % PAGE_BYTES;
+        let page = self.replaced.read(start - skipped, (end.max(start) - start + skipped) as usize).await?;
+        Ok((start, page.slice(page.len().min(skipped as usize)..page.len())))
+    }
 }
 
 #[derive(Default)]
@@ -96,6 +106,11 @@ impl Vfs {
         });
         self.client.fallocate(handle, range.clone(), how).await?;
         pages.writing.pauses.is_unfinished.set(true);
+        if how.grow
+            && let Ok(attr) = self.client.peek(vnode.ino()).await
+        {
+            self.lengthen_first(&pages, &attr).await;
+        }
         self.note_growth(vnode, if how.grow { range.end } else { 0 });
         if let Some(hole) = ScopeGuard::into_inner(failed) {
             hole.is_answered.set(true);
@@ -104,6 +119,22 @@ impl Vfs {
             drop(self.kernel.touch(ErrandId::OTHER, vnode));
         }
         Ok(())
+    }
+
+    /// A caller that raises the kernel's size clears the pages from the old end on. By then they can have stores, or another
+    /// machine's bytes beside a store. So the size is raised before the answer, and the caller finds nothing to do.
+    pub(super) async fn lengthen_first(&self, pages: &Rc<FilePages>, attr: &Attr) {
+        let old_end = *self.kernel_sizes(pages.vnode()).start();
+        if old_end >= attr.size || !pages.writing.stores.has_mapper() || pages.is_being_swept() {
+            return;
+        }
+        // Those zeroes are contents now.
+        pages.padding.forget_within(&(old_end..attr.size));
+        // A program may have stored past the old end. If that page cannot go, it is left to the caller.
+        if self.host.timeout(STUCK_AFTER, self.detach(pages.sweep(old_end..u64::MAX))).await.is_ok() {
+            let _or_a_sweep_waits_for_this =
+                self.host.timeout(PATIENCE, self.settle(pages.vnode(), attr)).await;
+        }
     }
 
     async fn begin_hole(
@@ -177,24 +208,34 @@ impl Vfs {
                 return Ok(bytes);
             }
         }
-        let first = asked.start.max(hole.bytes.start - hole.bytes.start % PAGE_BYTES);
-        let len = asked.end.min(hole.bytes.end) - first;
-        let replaced = hole.replaced.read(first, len as usize).await?;
-        let at = |offset: u64| bytes.len().min((offset - asked.start) as usize);
-        let within = at(hole.bytes.start.max(first))..at(first + replaced.len() as u64);
-        if within.is_empty() {
-            return Ok(bytes);
-        }
-        let mut hidden = bytes.slice(0..within.start);
-        hidden.append(replaced.slice(within.start - at(first)..within.end - at(first)));
-        hidden.append(bytes.slice(within.end..bytes.len()));
+        let (start, replaced) = hole.replaced_in(asked.start..asked.start + bytes.len() as u64).await?;
+        let start = bytes.len().min((start - asked.start) as usize);
+        let (mut hidden, rest) = (bytes.slice(0..start), bytes.slice(start + replaced.len()..bytes.len()));
+        hidden.append(replaced);
+        hidden.append(rest);
         Ok(hidden)
     }
 
-    /// The part of a write-back that may have the bytes which a hole has replaced. The caller waits for such a write-back.
-    pub(super) async fn uncleared(&self, pages: &FilePages, bytes: &Range<u64>) -> Option<Range<u64>> {
-        let hole = pages.writing.clearing.hole_in(bytes)?;
-        self.is_held_up(pages, &hole).await.then(|| hole.bytes.clone())
+    /// The bytes of a write-back that a hole has replaced, if its caller has yet to clear them. It waits for such a write-back.
+    /// But it may have cleared this page and be waiting for another, so bytes that differ are stores.
+    pub(super) async fn uncleared(
+        &self,
+        pages: &FilePages,
+        offset: u64,
+        new: &[u8],
+    ) -> Result<Vec<Range<u64>>> {
+        let hole = match pages.writing.clearing.hole_in(&(offset..offset + new.len() as u64)) {
+            Some(hole) if self.is_held_up(pages, &hole).await => hole,
+            _ => return Ok(Vec::new()),
+        };
+        let (start, replaced) = hole.replaced_in(offset..offset + new.len() as u64).await?;
+        let replaced = replaced.to_bytes();
+        let are_same =
+            Vec::from_iter(replaced.iter().zip(&new[(start - offset) as usize..]).map(|(a, b)| a == b));
+        let runs = are_same
+            .chunk_by(bool::eq)
+            .scan(start, |at, run| Some((run[0], std::mem::replace(at, *at + run.len() as u64)..*at)));
+        Ok(runs.filter_map(|(is_same, run)| is_same.then_some(run)).collect())
     }
 
     /// A size that a hole has raised would show that hole.

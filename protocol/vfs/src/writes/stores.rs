@@ -228,7 +228,7 @@ impl Vfs {
     ) -> Result<()> {
         let (handle, end) = (fh.handle(), offset + new.len() as u64);
         debug_assert!(offset.is_multiple_of(PAGE_BYTES));
-        ignored.extend(self.uncleared(pages, &(offset..end)).await);
+        ignored.extend(self.uncleared(pages, offset, &new).await?);
         ignored.retain(|it| it.start < end && offset < it.end);
         // No other machine can have changed a writer's pages, so it does no harm to save them whole.
         let mut old = None;
