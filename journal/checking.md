@@ -1264,3 +1264,4 @@ Whoever gave a verdict here did not write the change.
 | `ring_appends_are_refused.py`, `overtaken_ring_append.py` | They stay marked (W18): see [old-sizes.md](old-sizes.md). | Accepted, as an error whose trigger is wider than before: AIO gets it too, with no fault. |
 | `a_browser_sees_traffic_and_then_a_death_but_no_file_name` | It expects the machines' names on the tiles, where it expected their ids. | Sound, by a second person. |
 | `sim --routine` | New. After its first run on 97 nodes, it waits for the queues of locks to empty for as long as calls keep ending, and then the usual two minutes (turns.md). | Sound. The wait ends once no call ends, and the limit on each call stays. |
+| `users_store_on_a_full_cluster.py` | It opens its temporary directory to its two users, who could not reach the mount. | |

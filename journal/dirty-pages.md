@@ -55,6 +55,10 @@ An open through io_uring may never have a descriptor, so its asynchronous writes
 
 A write after a `close` proves that there is another descriptor, unless the call is older than the `close`. Saving the first call after every `close` would cost each shell redirection a commit. It is done only if another thread of the same process has closed.
 
+## A waiter for LMDB's mutex (L37)
+An unlock on a full cluster dropped the stores to the database's shared memory. The mutex's holder then died of `SIGBUS`, and Linux could not wake the waiter through a page that was not there. Waking it ourselves would need the mutex's offset, and a fill that every mapping would see.
+But such stores are dropped only so that they cannot land under another machine's lock, and no other machine is let in while a program here is in the database. So they now stay until the last one leaves, and the holder goes on to commit.
+
 ## Stopping
 A stopping node leaves new changes to its successor, unread. That had two faults, which the checker's clean stops found.
 - Six stops of twelve took 20 s. The node's own drop waited for a page that such a write had locked. Once the keeper has swept, the node now waits for no drop, and twelve stops took under 4 s each.

@@ -16,7 +16,7 @@ use futures::future::join_all;
 use larkfs_base::{Ino, LeaseId, NodeId};
 use larkfs_meta::{Answer, Change, Done, Found, Lock, LockFamily, LockOwner, Query, Refusal};
 
-use self::shared_memory::{asks_for_others, note_question};
+use self::shared_memory::{asks_for_others, is_last_to_leave, note_question};
 use self::waits::Waits;
 use crate::files::{File, Holding, OpenFile, OpenFiles, Sharing, User};
 use crate::metadata::Metadata;
@@ -290,7 +290,9 @@ impl Locks {
         let files = files.filter(|file| file.ino == locked || user.is_among(&file.buffer.borrow().users()));
         let saves = files.map(async |file| {
             let committed = self.writer.commit_writes(file.ino).await;
-            if let (true, Err(error @ (Error::NoSpace | Error::TooFewNodes))) = (is_going, committed) {
+            if let (true, Err(error @ (Error::NoSpace | Error::TooFewNodes))) = (is_going, committed)
+                && file.sharing.get() == Sharing::No
+            {
                 self.session.fence(&file, error);
             }
             committed
@@ -309,6 +311,11 @@ impl Locks {
         let mut saved = self.save_changes_of(user, file.ino, true).await;
         let _turn = file.lock_calls.take(1).await;
         self.session.sync_lease();
+        if let Err(error @ (Error::NoSpace | Error::TooFewNodes)) = saved
+            && is_last_to_leave(file, owner, &range)
+        {
+            self.session.fence(file, error);
+        }
         let held_under = file.locks.borrow().of(owner).filter(|it| !it.is_lost).map(|it| it.lease);
         let held_under = held_under.filter(|&lease| self.session.lease() == Some(lease));
         if file.locks.borrow_mut().of_mut(owner).is_some_and(|it| std::mem::take(&mut it.has_dropped_writes))

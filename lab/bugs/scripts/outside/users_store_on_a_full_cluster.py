@@ -56,6 +56,7 @@ def users(cluster, a, b, c):
             for turn in range(ROUNDS)
         ]
 
+    os.chmod(cluster.home.parent, 0o755)
     for name in "lock", "other lock", *WAYS:
         save(b + name, b"0" * 16 * PAGE), os.chmod(b + name, 0o666)
     filler = os.open(b, os.O_WRONLY | os.O_CREAT)

@@ -9,14 +9,14 @@
 //! what is there. But the user that it found may lose its lock a moment later, and its last stores with it, so that the file
 //! knows nothing of its last commit. The lock is then refused too, and the next try builds the file anew.
 //!
-//! Stores can also be dropped while the lock is valid, as when they find no room. The file's pages are then not filled again,
-//! and nobody may join, until all who were using it have closed it.
-//!
-//! They are not dropped for a lock that their user has lost on another file. The holder of a mutex in that memory would die
-//! without waking those who wait for it, and they would keep the database from everybody. If that loss costs any writes, the
-//! memory may be ahead of the database, and so grants no further lock until its programs have left.
+//! While programs here are in the database, its stores are kept even if they find no room, or their user loses a lock on another
+//! file. The holder of a mutex in that memory would otherwise die without waking those who wait for it, and they would keep the
+//! database from everybody. If that user's other writes are dropped, the memory may be ahead of the database, and so grants no
+//! further lock until its programs have left. If stores are dropped after all, its pages are not filled again either.
 
-use larkfs_meta::{Lock, Refusal};
+use std::ops::Range;
+
+use larkfs_meta::{Lock, LockOwner, Refusal};
 
 use super::Locks;
 use crate::files::{File, OpenFile, SQLITE_PRESENCE_BYTE, Sharer, Sharing, is_of_presence};
@@ -32,6 +32,18 @@ const LMDB_MAGIC: u32 = 0xBEEF_C0DE;
 
 pub(super) fn asks_for_others(lock: &Lock) -> bool {
     lock.exclusive && is_of_presence(lock)
+}
+
+/// Whether this unlock lets another machine have the database whose memory the file is.
+pub(super) fn is_last_to_leave(file: &File, owner: LockOwner, range: &Range<u64>) -> bool {
+    let stays =
+        |holder, lock: &Lock| is_of_presence(lock) && !(holder == owner && range.contains(&lock.range.start));
+    file.sharing.get() != Sharing::No
+        && !file
+            .locks
+            .borrow()
+            .all()
+            .any(|(holder, it)| it.within(&(0..u64::MAX)).any(|lock| stays(holder, lock)))
 }
 
 /// A program has tested or tried `lock`, and has `found` somebody in its way or not.

@@ -57,7 +57,8 @@ impl Session {
         file.tenure.note_loss();
         self.fail_next_unlocks(file, users);
         for memory in self.0.files.all().iter().filter(|it| it.sharing.get() == Sharing::Sound) {
-            if error == Error::LockLost && memory.locks.borrow().all().any(|(_, it)| it.user.is_among(users))
+            if matches!(error, Error::LockLost | Error::NoSpace | Error::TooFewNodes)
+                && memory.locks.borrow().all().any(|(_, it)| it.user.is_among(users))
             {
                 memory.sharing.set(Sharing::Spoilt);
                 memory.update_note();
