@@ -321,3 +321,23 @@ fn a_drained_disk_that_lost_power_before_it_had_saved_the_map_is_not_taken_for_o
     studio.node(5);
     assert_eq!(studio.count("council_disks_erased"), 0);
 }
+
+/// A directory that has been moved to another file system shows as a copy, although it is the only one.
+#[test]
+fn copies_that_lack_nothing_vote_again_so_three_directories_can_be_moved_at_once() {
+    let studio = &Studio::up(1, 12);
+    let seats = studio.seats(0);
+    let is_bystander = |index: &usize| *index != 0 && !seats.contains(index);
+    let map = studio.map(0);
+    let machines = map.shards.iter().map(|shard| shard.replicas.iter().map(|it| studio.index_of(it.node)));
+    let mut bystanders = machines.map(|all| Vec::from_iter(all.filter(is_bystander).take(3)));
+    let moved = bystanders.find(|it| it.len() == 3).unwrap();
+    for &index in &moved {
+        studio.kill(index);
+        let disk = studio.computers[index].disk();
+        disk.restore(&disk.copy().file_by_file());
+    }
+    moved.iter().for_each(|&index| start(studio, index));
+    studio.run_for(seconds(10.0));
+    studio.wait_until_ok(0, seconds(60.0));
+}
