@@ -17,7 +17,7 @@ Deleted bytes stayed on the disks for any length of time. In a studio whose mach
 | Nothing old is swept after a cold start until its shard is verified, nor while it has a loss | Kept, for the same reason |
 
 **No last copy is freed.** A remnant that ea180212 left is an ordinary fragment to any store that opens the file, as it always was. An upgrade is a cold start, so the last row covers it.
-The fields `rank` and `was_stopped` are still decoded, and no longer read.
+A test opens one such cell, but none restores a whole cluster of ea180212 from its remnants. The fields `rank` and `was_stopped` are still decoded, and no longer read.
 
 ## What it costs
 Half of twelve machines from before a packing, and half from after: with remnants all 120 small files came back, and without them a few are named as lost (`files_that_moved_during_the_backups_come_back_from_their_old_segments_or_are_reported`).

@@ -19,6 +19,8 @@ Three times are left. Two say how old a report can be: 2.2 s after a delete, and
 
 Tests: `df_counts_the_data_that_a_drain_is_copying_once` and `nor_do_they_count_as_used_in_df_meanwhile`. Both fail without the change.
 
+Remnants have [since gone](no-copies-in-turn.md), and metadata now [waits for history](snapshots.md#enospc-at-68) by the same rule.
+
 ## What went wrong
 - **With one time of 2 s, `tar --remove-files` was refused at its fourth file.** We had believed the comment that a delete takes 2 s to show. But orphans were listed once a second, and had their second of grace after that,
   so with the renewals it took up to 3 s. The time for churn had been hiding that. On crowded disks they are now listed five times a second. That costs up to five times as many rounds of questions to their openers.

@@ -64,6 +64,16 @@ Test: `operations/containers_miss_disks.py`. Cost: a third container that gets a
   `a_clone_with_the_same_machine_id_does_not_replace_a_machine_that_is_off` shows the case. `what_only_the_real_disks_hold_outlives_clones_that_took_their_places` shows its bound: two such clones cost nothing, three make status say `lost`,
   and every file reads right once the real disks are back and, after three, `accept-loss` has been run.
 
+## A copy that never votes: tried, and worse
+The plan was that a directory which is known to be a copy should never vote again. In full, that keeps a cluster from starting after all its directories have been moved or restored ([L34](L34-a-later-backup-stopped-a-restored-cluster.md)).
+So we built the mildest form: a copy sets its metadata aside only if it hears a node that has a lease, so that the cluster seems to work without it.
+
+Three of twelve machines, none with a seat, then had their directories moved to another file system at once. Seven shards lost their majority, and status said `unavailable` until an operator would run `accept-loss`.
+Without the rule, all is `ok` by itself (`copies_that_lack_nothing_vote_again_so_three_directories_can_be_moved_at_once`). A disk cannot tell that it is not the only copy, so the rule was not kept.
+
+It would not have helped against a clone either, which does not know that it is one. What holds instead is that a copy votes only once it has been shown to lack nothing.
+A copy from before its node's last start is always found old, since stamps now leap. One from its last half second waits for a witness without limit. And its fragments count only once they have been read ([L35](L35-a-torn-backup-was-believed.md)).
+
 ## Second review
 One node with a configuration file was started again and again under a made-up `/sys/class`. It started with its card renamed, added to, bonded or missing, and with its directory renamed or reached by a symbolic link or a bind mount.
 It was refused, with status 78, when its only card with a permanent address was another one. That is the cost named above, but it also falls on a laptop that moves between docks (`docs/operations.md` has the step to take).
