@@ -31,6 +31,7 @@ use crate::connection::Connection;
 use crate::link::hangs_up_within;
 use crate::linux::caches;
 use crate::shared::{Holder, Shared, Slot};
+use crate::streams;
 
 /// How long calls wait for a node that has crashed to be started again.
 const RESTART_TIME_MAX: Duration = Duration::from_secs(60);
@@ -133,6 +134,7 @@ fn begin_lapse(Connection { device, shared, .. }: &Connection, sweep: &mut Sweep
         }
     }
     sweep.begin(ranks, lingering);
+    streams::end_loan(&shared.borrower);
 }
 
 /// The socket that the node holds until it ends. systemd passes it, or else the node does as standard input.

@@ -27,6 +27,7 @@ mod patience;
 mod readers;
 mod server;
 mod shared;
+mod streams;
 pub mod table;
 mod wire;
 

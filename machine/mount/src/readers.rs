@@ -20,6 +20,7 @@ use crate::connection::Connection;
 use crate::patience::is_forsaken;
 use crate::server::{Server, Taken};
 use crate::shared::{Holder, Slot};
+use crate::streams::Stream;
 use crate::wire::Request;
 use crate::wire::abi::{ReadIn, op};
 
@@ -44,6 +45,7 @@ struct Reader {
     slot: Option<&'static Slot>,
     buffer: Vec<u8>,
     misses: u32,
+    stream: Stream,
     /// When the spool was last taken.
     spoolings: u64,
 }
@@ -55,12 +57,14 @@ pub(crate) fn start(
     on_end: impl FnOnce() + Clone + Send + 'static,
 ) -> io::Result<()> {
     let me = Holder::Node(connection.shared.nodes.load(SeqCst));
+    let stream = Stream::new(&connection.shared.borrower);
     let reader = Reader {
         connection: connection.clone(),
         me,
         slot: None,
         buffer: Vec::new(),
         misses: 0,
+        stream,
         spoolings: 0,
     };
     let reader = Arc::new(Mutex::new(reader));
@@ -88,7 +92,11 @@ fn serve(reader: &Mutex<Reader>, server: &Baton<Rc<Server>>) -> Errno {
                 Err(errno) => return errno,
             };
             let has_bulk = requests.iter().any(|taken| is_bulk(&taken.request));
-            is_streaming = requests.iter().all(|taken| is_programs_write(&taken.request));
+            is_streaming = !has_bulk && requests.iter().all(|taken| is_programs_write(&taken.request));
+            match is_streaming {
+                true => turn.stream.note_write(requests[0].request.header.pid),
+                false => turn.stream.note_gap(),
+            }
             let hand_over =
                 |server: &Rc<Server>, _: &_| requests.into_iter().for_each(|taken| server.receive(taken));
             if has_bulk {
@@ -125,6 +133,7 @@ impl Reader {
                 return Ok(requests);
             }
         }
+        self.stream.note_gap();
         // It does not yield: a busy machine would keep the core for milliseconds.
         while lingers && began.elapsed() < LINGER_TIME {
             if let Some(requests) = self.take()? {

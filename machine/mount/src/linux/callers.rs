@@ -155,12 +155,15 @@ pub async fn system_call(host: Host, thread: u32) -> SystemCall {
     }
 }
 
+/// Otherwise one loan of priority could be taken for the thread's own policy.
+pub fn lock_loans() -> impl Drop {
+    static ONE_AT_A_TIME: Mutex<()> = Mutex::new(());
+    ONE_AT_A_TIME.lock().unwrap_or_else(PoisonError::into_inner)
+}
+
 #[expect(unsafe_code)]
 pub fn hurry(thread: u32) {
-    // Otherwise one loan could be taken for the thread's own policy.
-    static ONE_AT_A_TIME: Mutex<()> = Mutex::new(());
-    let (_turn, thread) =
-        (ONE_AT_A_TIME.lock().unwrap_or_else(PoisonError::into_inner), thread.cast_signed());
+    let (_turn, thread) = (lock_loans(), thread.cast_signed());
     // SAFETY: this call has no pointer.
     let own = unsafe { libc::sched_getscheduler(thread) };
     // SAFETY: this one only reads its parameter.
