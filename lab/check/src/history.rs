@@ -349,7 +349,12 @@ pub struct Outage {
 }
 
 impl Call {
-    /// Closing a scene that has been held open.
+    /// Keeping a scene open `O_RDWR` while it is published.
+    pub(crate) fn hold(mark: Mark) -> Call {
+        Call::Step(format!("hold {mark:?}"))
+    }
+
+    /// Closing such a scene.
     pub(crate) fn let_go_of(mark: Mark) -> Call {
         Call::Step(format!("let go of {mark:?}"))
     }

@@ -174,23 +174,29 @@ fn refuses_a_file_left_open(history: &History, failed: &Event, fault: &Fault) ->
     tells_of_dropped_writes(fault) && history.events.iter().filter(is_blank).any(was_left_open)
 }
 
-/// B9. A scene that is held open `O_RDWR` gets pages when it is read again, and a mapping of those could be stored to unseen.
+/// B9. A scene that is held open `O_RDWR` gets pages when its node reads it, and a mapping of those could be stored to unseen.
 /// If its node then goes, it replaces no other.
 fn refuses_a_file_with_pages(history: &History, failed: &Event, fault: &Fault) -> bool {
     let Call::Move { from, replace: true } = failed.call else { return false };
-    let is_in_pair = |read: Mark| {
-        let publishes = |it: &Event| matches!(it.call, Call::Publish { to, mark, .. } if to.pair == from.pair && mark == read);
-        history.events.iter().any(publishes)
-    };
     let had_pages = |outage: &Outage| {
-        let events = || history.events.iter().filter(|it| it.node == outage.node);
-        let is_closed = |mark| {
-            let closing = Call::let_go_of(mark);
-            events()
-                .any(|it| it.call == closing && it.ended.saturating_add(LISTED_AFTER_DROP_TIME) < outage.from)
+        let events = || {
+            let end = outage.until.min(failed.ended);
+            history.events.iter().filter(move |it| it.node == outage.node && it.began <= end)
         };
-        let mut earlier = events().filter(|it| it.began <= outage.until.min(failed.ended));
-        earlier.any(|it| matches!(it.call, Call::Reread { mark } if is_in_pair(mark) && !is_closed(mark)))
+        let is_held = |mark| {
+            let (holding, closing) = (Call::hold(mark), Call::let_go_of(mark));
+            let is_past = |it: &Event| it.ended.saturating_add(LISTED_AFTER_DROP_TIME) < outage.from;
+            events().any(|it| it.call == holding) && !events().any(|it| it.call == closing && is_past(it))
+        };
+        let may_read = |it: &Event, mark| match (&it.call, &it.reply) {
+            (Call::Load { .. }, Some(Reply::Holds(read))) | (Call::Reread { mark: read }, _) => *read == mark,
+            (Call::Load { at }, None | Some(Reply::Done)) => at.pair == from.pair && it.ended >= outage.from,
+            _ => false,
+        };
+        events().any(|it| {
+            matches!(it.call, Call::Publish { to, mark, .. }
+                if to.pair == from.pair && is_held(mark) && events().any(|it| may_read(it, mark)))
+        })
     };
     history.buffered_reads
         && tells_of_dropped_writes(fault)

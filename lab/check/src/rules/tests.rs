@@ -633,9 +633,11 @@ fn a_scene_may_be_held_back_only_if_its_node_went_with_it_open_and_read() {
             .is_empty()
     };
     let reread = |node| (node, Call::Reread { mark: A }, Some(Reply::Holds(A)));
-    assert!(is_excused(&[reread(DOOMED)]));
-    assert!(!is_excused(&[]) && !is_excused(&[reread(1)]));
-    assert!(!is_excused(&[reread(DOOMED), (DOOMED, Call::let_go_of(A), DONE)]));
+    let load = || (DOOMED, Call::Load { at: LEFT }, Some(Reply::Holds(A)));
+    let hold = || (DOOMED, Call::hold(A), DONE);
+    assert!(is_excused(&[hold(), reread(DOOMED)]) && is_excused(&[hold(), load()]));
+    assert!(!is_excused(&[hold()]) && !is_excused(&[load()]) && !is_excused(&[hold(), reread(1)]));
+    assert!(!is_excused(&[hold(), reread(DOOMED), (DOOMED, Call::let_go_of(A), DONE)]));
 }
 
 #[test]

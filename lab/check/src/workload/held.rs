@@ -21,15 +21,15 @@ impl<M: Mount, N: Fn(Line)> Worker<M, N> {
         if self.one_in(REREADS_MEAN)
             && let Some((_closed, mark)) = held.take()
         {
-            self.note_closed(mark);
+            self.note_quietly(Call::let_go_of(mark), mark.0);
         }
         Ok(())
     }
 
     /// It draws no number for its record, so the worker's later choices do not depend on it.
-    fn note_closed(&self, mark: Mark) {
-        let (id, at) = (mark.0, self.mount.now());
-        (self.note)(Line::Began { id, node: self.node, at, call: Call::let_go_of(mark) });
+    fn note_quietly(&self, call: Call, id: u64) {
+        let at = self.mount.now();
+        (self.note)(Line::Began { id, node: self.node, at, call });
         (self.note)(Line::Ended { id, at, reply: Reply::Done });
     }
 
@@ -43,6 +43,7 @@ impl<M: Mount, N: Fn(Line)> Worker<M, N> {
         };
         let published = async {
             let (file, name) = (self.must("write an open draft", write).await?, scenes::path(to));
+            self.note_quietly(Call::hold(mark), !mark.0);
             let rename = self.mount.rename(&draft, &name, true);
             let reply = self.record(Call::Publish { to, mark, replace: true }, rename).await?;
             Ok((reply == Reply::Done).then_some((file, mark)))
