@@ -1251,8 +1251,9 @@ Whoever gave a verdict here did not write the change.
 | `gale`: streams | On the new mount a read may end where Linux splits a write, at the end of its first page. A size could end at any page before, and now only there. | |
 | `a_check_that_fails_keeps_its_records_and_its_verdict` | It also stops a node, since a kill of a second fails no call on the new mount. | Sound. No assertion has changed. |
 | `lab/check`: `Write::split_at` | With buffered reads, the first piece of a write that begins inside a page may show alone until the write is saved, and stay if it fails. | Sound. An unsaved write was never promised whole. It belongs under change 1. |
-| `lab/check`: `refuses_a_file_with_pages` | A scene replaces no other if a node has gone while it held that open `O_RDWR` and had read it. | **Looser,** and accepted as a clear error after a fault: B9 is wider than on the old mount. At first any earlier read excused it. That was refused, so the worker now records its `close`. |
-| `what_cannot_be_done_gets_its_errno` | It has lost its line about `RENAME_EXCHANGE`, which `stacking.py` now tests. | |
+| `lab/check`: `refuses_a_file_with_pages` | A scene replaces no other if a node has gone while it held that open `O_RDWR` and had read it. | **Looser,** and accepted as a clear error after a fault: B9 is wider than on the old mount. At first any earlier read excused it. That was refused, so the worker now records when it holds and closes a scene. Any worker's read on that node counts (seed 30375). That form is sound. |
+| `getcwd_amid_moves.py` (W13), `mount_below_a_moved_directory.py` (W41) | Unchanged, and still marked. | Accepted as left. W13's cause and window are the old mount's, but it is **wider** for `getcwd`, which needs no debugger now. |
+| `what_cannot_be_done_gets_its_errno` | It has lost its line about `RENAME_EXCHANGE`, which `stacking.py` now tests. | Sound. |
 | `lab/bugs/scripts/common.py`, `lock_closed_on_a_silent_node.py` | The first unmounts by a system call: starting `umount` cost a minute in each case that ended with a file open. The second sees in `/proc` that its node has stopped, and so shows W22 where it hung. | Nothing that they judge has changed. |
 | `fsync_killed_after_making_way.py` | Its write is made just before the cut. During one, the new mount does not take it, so the call never returned and nothing was lost. | Accepted. |
 | `strangers_to_a_lost_lock.py epoll` | The stranger changes its user before it starts a thread. `setuid` had waited for that thread for ever. | Accepted. |

@@ -23,6 +23,15 @@ If two machines each move a directory in which the other works, each `rename` ho
 | One turn for the whole cluster, taken before any kernel lock | Every move of a directory would wait for any dead mover, for a window of a millisecond or two. Not built. |
 | **Give way after 100 ms** | Kept. The old mount does the same, and `/proc/PID/cwd` is old there for the same moment. |
 
+### W41
+Every true answer to a lookup of a moved directory's old name detaches what is mounted below it. The node could say that the directory is still there, and fail the walk's next request with `ESTALE`.
+But a `LOOKUP` does not say whether the kernel is checking a name that it has, or asking for one that it lacks, and in the second case that answer moves the directory back. This was reasoned, and not built.
+
+## The first `rename` after a restart
+The stress gave `ESTALE` from a plain `rename` in about one round of five, just after that node had restarted. I first suspected that doubles had used up a file's aliases, but 480 renames with no restart gave no error.
+A restarted node does not know where the kernel has its directories, so it took each one on a `rename`'s path for moved, and gave a double. The kernel then dropped the true one, and `getcwd` there gave `ENOENT`, which a scenario now shows.
+That the `ESTALE` has the same cause is inferred. Such a directory is now followed first, which mostly just confirms its place.
+
 ## A listing outlives its node
 An offset stands for a name, in a table that died with the process, so the next `readdir` gave `EINVAL`.
 

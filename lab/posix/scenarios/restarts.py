@@ -5,7 +5,7 @@ import os
 import time
 
 from actors import Actor
-from scenario import down, equal, fails, fault, main, opened, save, scenario, sh
+from scenario import Event, down, equal, fails, fault, finish, main, opened, save, scenario, sh, start
 
 
 @scenario
@@ -41,6 +41,24 @@ def a_listing_goes_on_after_a_crash_though_the_names_that_it_has_given_are_gone(
             for name in seen:
                 (a / name).unlink()
         equal(seen + [it.name for it in listing], names)
+
+
+@scenario
+def the_first_rename_after_a_crash_leaves_the_directories_on_its_path_alone(a, b, *_):
+    def list_shot():
+        while not done.is_set():
+            os.listdir(shot)
+
+    shot, done = b / "show/shot", Event()
+    shot.mkdir(parents=True), (shot / "0").touch()
+    with Actor(b) as job:
+        for turn in range(3):
+            with down(1, by="kill"):
+                job.begins(f"os.rename('{shot}/{turn}', '{shot}/{turn + 1}') or os.getcwd()")
+                listers = [start(list_shot) for _ in range(turn)]
+            answer = job.answer()
+            done.set(), finish(*listers), done.clear()
+            equal(answer, str(b))
 
 
 @scenario

@@ -126,6 +126,15 @@ impl Vfs {
         }
     }
 
+    /// For a directory whose place this process does not know, as after a restart. The kernel mostly has it where it is.
+    pub(crate) async fn turns_out_to_be_at(&self, dir: Vnode, place: &Place) -> bool {
+        self.follow(dir, Some(place.name.clone()));
+        let followed = self.moves.ended.wait_until(|| !self.moves.is_following(dir));
+        // The caller may have a lock that a move needs.
+        self.host.timeout(RETRY_WAIT_MAX, followed).await.is_ok()
+            && self.place_of(dir.ino()).as_ref() == Some(place)
+    }
+
     /// Begins to follow a directory if its attributes show that it has been moved or removed.
     pub(crate) fn follow_if_moved(&self, dir: Vnode, attr: &Attr) {
         let has_moved = self.vnodes.get(dir, |known| {

@@ -295,6 +295,7 @@ impl Vfs {
             self.loans.revoked_in(new_dir).await;
         }
         let [moved, _] = ScopeGuard::into_inner(found);
+        self.last_lookups.forget(origin.thread);
         self.vnodes.vacate(&to);
         moved.inspect(|&it| self.note_renamed(it, to));
         returned.inspect(|&it| self.note_renamed(it, from));

@@ -87,7 +87,7 @@ impl LastLookups {
             || self.double_of(thread, place, attr).is_some()
     }
 
-    fn forget(&self, thread: u32) {
+    pub fn forget(&self, thread: u32) {
         self.generations.borrow_mut().iter_mut().for_each(|it| drop(it.remove(&thread)));
     }
 
@@ -110,7 +110,8 @@ impl Vfs {
         if attr.kind == Kind::Directory {
             // Nor can the kernel move a directory from inside a `rename`, whose locks are in the way.
             return last_place.as_ref() != Some(place)
-                && self.kernel.system_call(origin).await == SystemCall::Rename;
+                && self.kernel.system_call(origin).await == SystemCall::Rename
+                && (last_place.is_some() || !self.turns_out_to_be_at(vnode, place).await);
         }
         let lookups = self.last_lookups.of(origin.thread);
         let is_this = |it: &&Found| it.given.is_some_and(|(given, _)| given == vnode);
