@@ -12,6 +12,7 @@ If they differ, it does nothing, the kernel is given the true size, and the call
 | Change | What it cured by itself |
 |---|---|
 | A thread that cannot be seen gets `EINTR`. AIO and io_uring keep `EAGAIN`. | `unseen_appends`, `unseen_writes` and `unseen_resizes` (L27) |
+| A node that runs no errands keeps an old end for 200 ms, and the other machine waits for that. | `unseen_appends` still lost records in two runs of four under load, since such a node cannot take the inode's lock and forgot the end at once. Now none of 3,371, in five runs. |
 | A doubtful truncation to the true size still sets the times. | `unseen_truncations` |
 | Where an append would go on is forgotten once the node has had the inode's lock. | `async_flags_after_resize.py aio_write` (L8). A later write with `RWF_NOAPPEND` had passed for its next piece. |
 | After a refusal, the size is settled again behind the inode's lock. | A repeated write was refused again, since a size cannot fall while the refused call has its page. |
@@ -64,4 +65,5 @@ But its lock came back sooner than its size. Of 100 threads that took a lock and
 
 ## What is left
 - **W3,** for an append with no lock that is begun while its node is away, if another machine has resized the file. The next append's position is right.
+- **L27,** on a node that runs no errands, if a thread gets no core for 200 ms between taking the size and sending its request.
 - **W18 and L8,** as above.

@@ -62,7 +62,9 @@ Such a reader makes no other call that could fail, and showed rows from outside 
 ## Killed writers, and too many writers
 The drill `kill-callers` left a killed program alive on a node that was cut off, once in 29 rounds. I guessed at another program's call, but the inode's lock was held by the node's own `fsync`, for a recall that could not end. That pause now ends at a lapse, when no write gets a token anyway.
 
-A write that is refused for its user's share waited for the sweep of its pages, and kept its bytes meanwhile. With 1,300 writers the node grew to 1,055 MiB. It is now answered at once, which gives 797 to 879.
+A write that is refused for its user's share waited for the sweep of its pages, and kept its bytes meanwhile. With 1,300 writers the node grew to 1,055 MiB, where 1,000 are allowed. It is now answered at once.
+That gave 797 to 879 on idle cores, but 1,016 to 1,108 beside another cluster, so it has no proven gain. The node also takes the keeper's spool at once, on top of its own share.
+Halving the spool's bound gave 695, 936 and 965 under load. The margin is thin, and taking the spool in steps would be better.
 
 ## Restarts
 The client writes down its locks, its failed handles, and for each written file whether anything is unsaved (`fs/notes.rs`). A successor sets those up as under the old lease, and the rules for a lapse do the rest.
@@ -97,6 +99,6 @@ Reads of a busy file are still direct, and so still have the bug.
 | An append that is begun while its node is away, with no lock, leaves the position at the kernel's old size (W3). | Linux sets it before it asks. [old-sizes.md](old-sizes.md) has what was tried. |
 | A store into a hole is lost if it is made before the punch returns (L33), and many readers can keep a wide punch from ending (H20). | Linux removes the pages after the answer, and waits for any fill that is held back. Refusing punches beside other writable handles would harm more programs. |
 | A killed program waits behind a live one's call on a node that is away (H12). | It waits for the inode's lock, where no request is sent, and `fsync` has that lock until it is answered. The old mount found such programs in `/proc`, failed the live call, and repeated it by tracing. Without that, the live program would get the error. |
-| Over 512 MiB of one user's waiting writes give `ENOMEM` or a short count (S8). | A request cannot be left in the kernel without stopping all others, and `NOTIFY_RESEND` sends every one again. The old mount fetched the bytes from the program's memory later. Of 800 threads that wrote 1 MiB each, 0, 18 and 50 were refused in three runs. |
+| Over 512 MiB of one user's waiting writes, or 256 on a frozen node, give `ENOMEM` or a short count (S8). | A request cannot be left in the kernel without stopping all others, and `NOTIFY_RESEND` sends every one again. The old mount fetched the bytes from the program's memory later. Of 800 threads that wrote 1 MiB each, 0, 18 and 50 were refused in three runs. |
 | A lengthening beside a slow fill and a store can zero another machine's save (L31), with `max_background` set to 0. | Waiting longer for the call to end did not cure it, and the cause is not known. |
 | Databases are still known by their locks, and LMDB's waiters can sleep for ever (L10, L37). | See [databases-and-lost-locks.md](databases-and-lost-locks.md). |

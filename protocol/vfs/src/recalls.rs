@@ -18,6 +18,7 @@ use larkfs_meta::Token;
 use crate::ids::Vnode;
 use crate::notes::Note;
 use crate::pages::{FilePages, STUCK_AFTER, WHOLE_FILE};
+use crate::settling::PATIENCE;
 use crate::vfs::Vfs;
 use crate::vnodes::Place;
 
@@ -65,8 +66,9 @@ impl Recalls {
         self.briefly(ino, async |vfs, vnode| {
             vfs.settle_unasked(vnode).await;
             if let Some(pages) = vfs.pages.of(vnode) {
+                let patience = if vfs.kernel.abilities().runs_errands { STUCK_AFTER } else { PATIENCE };
                 let _or_its_holder_is_waiting =
-                    vfs.host.timeout(STUCK_AFTER, pages.writing.former_ends.passed()).await;
+                    vfs.host.timeout(patience, pages.writing.former_ends.passed()).await;
             }
         })
     }

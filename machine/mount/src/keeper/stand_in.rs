@@ -23,8 +23,8 @@ use crate::shared::{Holder, Slot};
 use crate::wire::abi::{Attr, AttrOut, HandleIn, LkIn, OpenOut, SetattrIn, op, set};
 use crate::wire::{Reply, Request};
 
-/// A user can have a write waiting for each of thousands of threads.
-const SPOOLED_BYTES_PER_USER_MAX: usize = 512 << 20;
+/// A user can have a write waiting for each of thousands of threads. The node takes the spool at once, on top of its own share.
+const SPOOLED_BYTES_PER_USER_MAX: usize = 256 << 20;
 const REQUESTS_PER_ROUND_MAX: usize = 256;
 
 pub(super) struct StandIn<'a> {
