@@ -107,7 +107,12 @@ impl Vfs {
         size: u64,
         revoke: Revocation,
     ) -> Result<Option<Attr>> {
-        if !self.was_end(pages, size).await {
+        // Without errands each refusal renews the former ends, so a program that repeated its call would never get through.
+        let is_in_doubt = match self.kernel.abilities().runs_errands {
+            true => self.was_end(pages, size).await,
+            false => self.is_kernels_end(pages, size).await,
+        };
+        if !is_in_doubt {
             return Ok(None);
         }
         let call = self.kernel.system_call(origin).await;
@@ -125,12 +130,17 @@ impl Vfs {
     }
 
     async fn was_end(&self, pages: &FilePages, offset: u64) -> bool {
-        let (sizes, former) = (self.kernel_sizes(pages.vnode()), &pages.writing.former_ends.sizes);
-        // A node that has just started knows nothing of the kernel's size, but can ask.
-        let is_present = sizes.contains(&offset)
+        let former = &pages.writing.former_ends.sizes;
+        self.is_kernels_end(pages, offset).await
+            || former.borrow().iter().any(|sizes| sizes.borrow().iter().any(|it| it.contains(&offset)))
+    }
+
+    /// A node that has just started knows nothing of the kernel's size, but can ask.
+    async fn is_kernels_end(&self, pages: &FilePages, offset: u64) -> bool {
+        let sizes = self.kernel_sizes(pages.vnode());
+        sizes.contains(&offset)
             && (sizes.start() == sizes.end()
-                || self.kernel.peek(pages.vnode()).await.is_none_or(|it| it.size == offset));
-        is_present || former.borrow().iter().any(|sizes| sizes.borrow().iter().any(|it| it.contains(&offset)))
+                || self.kernel.peek(pages.vnode()).await.is_none_or(|it| it.size == offset))
     }
 
     async fn is_end(&self, pages: &FilePages, handle: Handle, offset: u64) -> Result<bool> {
