@@ -50,6 +50,10 @@ Linux drops a pinned page like any other, and says nothing. Waiting for the pin 
 So the loss is noticed instead. Pinning makes a page dirty. Before a sweep, the last 16 MiB that have been written back are spliced into a pipe. For 5 s, each `fsync` and `close` compares them with the checksums of their last write-backs, and a difference fences the file.
 The checksum must be the write-back's and not one taken at the drop, or input that landed in between would be missed.
 
+`workers_on_one_node` then lost a few pages in 4 runs of 12, with one machine and plain `read`s of a file that was new enough to be read directly. The pages were at the start of a late part, when few workers were left.
+That pointed to Linux's own drop after an answer with a new mtime, which the node allowed while the file was closed. Its caller can get to that when the file is open again. For a file that has been stored to, such answers are now void
+until an errand has shown the time, and 16 runs of 16 passed. The cause is inferred from that, and was not traced.
+
 ## Writes that no `close` follows (L29, L49)
 An open through io_uring may never have a descriptor, so its asynchronous writes are saved one by one. That costs one look at the opener's `syscall`. Looking at the first write would have slowed all AIO.
 
@@ -68,4 +72,5 @@ A stopping node leaves new changes to its successor, unread. That had two faults
 - **Anchors have 2,560 threads between them,** which is five of a full megabyte. Further files' write-backs are answered, and their exits do not wait (L12). So is an anchor that a truncation is waiting for.
 - **A mapping can be old for a moment after another machine's `munmap`, `exit` or truncation,** if both have stored to that page and over 32 pages are waiting. `sendfile` takes no lock, and so can read a hidden page (W2).
 - **A store that is waiting for a hidden page has its lock.** It gets the old page for an instant when the write-back is answered. This is reasoned, not seen.
-- **L13 gives `EIO` only if** the drop was the node's, of the whole file, the pages were among those 16 MiB, and the input has landed by the `fsync` or within 5 s. It is silent at a lapse, and after a resize or an `O_WRONLY` write on the same machine.
+- **L13 gives `EIO` only if** the drop was the node's, of the whole file, the pages were among those 16 MiB, and the input has landed by the `fsync` or within 5 s. It is silent at a lapse, and after a resize or an `O_WRONLY` write on the same machine. By the code, Linux's own drop can still come late
+  for a closed file that another machine has changed.

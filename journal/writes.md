@@ -101,4 +101,4 @@ Reads of a busy file are still direct, and so still have the bug.
 | A killed program waits behind a live one's call on a node that is away (H12). | It waits for the inode's lock, where no request is sent, and `fsync` has that lock until it is answered. The old mount found such programs in `/proc`, failed the live call, and repeated it by tracing. Without that, the live program would get the error. |
 | Over 512 MiB of one user's waiting writes, or 256 on a frozen node, give `ENOMEM` or a short count (S8). | A request cannot be left in the kernel without stopping all others, and `NOTIFY_RESEND` sends every one again. The old mount fetched the bytes from the program's memory later. Of 800 threads that wrote 1 MiB each, 0, 18 and 50 were refused in three runs. |
 | A lengthening beside a slow fill and a store can zero another machine's save (L31), with `max_background` set to 0. | Waiting longer for the call to end did not cure it, and the cause is not known. |
-| Databases are still known by their locks, and LMDB's waiters can sleep for ever (L10, L37). | See [databases-and-lost-locks.md](databases-and-lost-locks.md). |
+| Databases are still known by their locks, and LMDB's waiters can sleep for ever after a crash (L10, L37). | See [databases-and-lost-locks.md](databases-and-lost-locks.md). |

@@ -412,7 +412,12 @@ impl Vfs {
             (attr.version >= known.version && known.unlinks == 0, known.mtime != Some(attr.mtime))
         });
         // A new mtime in such an answer would make the kernel drop every page.
-        let spares_pages = is_open && has_new_mtime && self.kernel.abilities().runs_errands;
+        // Its caller may get to that only when the file is open again, or before an errand has shown the kernel that time.
+        let has_had_stores = self.vnodes.with(vnode, |known| known.has_had_stores);
+        let has_new_mtime =
+            has_new_mtime || has_had_stores && self.settling.showing_times.borrow().contains(&vnode);
+        let spares_pages =
+            (is_open || has_had_stores) && has_new_mtime && self.kernel.abilities().runs_errands;
         if is_settled && is_newest && !spares_pages {
             self.note_shown(vnode, attr);
             return true;

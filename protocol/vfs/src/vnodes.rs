@@ -91,6 +91,8 @@ pub(crate) struct Known {
     pub names_version: u64,
     /// The kernel is known to have moved this directory away from where it was found with any earlier such version.
     pub moved_by: u64,
+    /// A mapping of it has been stored to, so direct input may go into the next.
+    pub has_had_stores: bool,
     /// Whether the kernel may have other names for it. It never has for a directory.
     pub has_other_names: bool,
     /// Another name, which has had a timeout.
@@ -126,6 +128,7 @@ impl Known {
             place: None,
             names_version: 0,
             moved_by: 0,
+            has_had_stores: false,
             has_other_names: true,
             former_loan: None,
             was_lent: false,

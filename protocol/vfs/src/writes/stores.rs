@@ -349,6 +349,7 @@ impl Vfs {
     pub(crate) fn note_stored_to(&self, pages: &FilePages, retires: bool) {
         let vnode = pages.vnode();
         let is_retired = self.vnodes.with(vnode, |known| {
+            known.has_had_stores = true;
             known.role = if retires { Role::Retired } else { known.role };
             known.role == Role::Retired
         });
