@@ -36,3 +36,9 @@ The power is cut after each single write, sync and rename of a conversion.
 Each old program filled six nodes with 2,000 files, which were then killed (7234451, ea180212) or stopped (d214d2e). Five were started under the new one, and served after 2.4 to 2.8 s. The sixth followed later.
 Every file's bytes, mode, size and time were as before on an early node and on the late one, and `fsck` said "all safe". Each ran once, in a development build.
 With 30,000 files of 7234451, or 29 MiB of database on a node, they served after 4.0 s. Nothing larger has been tried.
+
+## An attempt to break it
+Somebody who had not written the converter harmed one or two of the five recorded disks of each format, and started the cluster in the simulator. The harms were a flipped bit, a zeroed page, a truncation or a removal of any file;
+one file from before the conversion among converted ones, and the reverse; and a cut of power in the conversion, followed by a flipped bit.
+Each of 624 trials gave every name, byte and attribute, on the harmed nodes too if they started. Where all started and no fragment was harmed, two sound nodes were then killed. A directory of mixed formats was refused and left as it was,
+and one with no sound identity was refused, as at any other time. The trials took a third of a second each and found nothing, so they were not kept as a test.
