@@ -1236,8 +1236,8 @@ The promise that files come back from copies that were taken in turn was [withdr
 | `sim --disaster` | An old file may be lost, if it is named, unless all disks were copied at one moment and all are put back. In that case it is stricter: a full disk is no excuse any more | Sound, for the same reason |
 | `a_long_read_gives_what_lies_before_lost_bytes_and_then_fails` | It wiped three machines that happened to hold the file. It now picks three that do | Sound. It asserts the same |
 | The planted bug `copies-need-know-no-reign` | Became `stamps-do-not-leap`, with the rule | Sound, judged from this row alone |
-| `operations/backups_and_new_images.py` | After copies in turn, small files may be named as lost. Every other file must read right, and no large one may be named | |
-| The simulator's operator after three empty disks | It asked every shard twice a second for ever. It now stops where `accept-loss` does, and begins again if the cluster has unreadable files. The limit and the health that is required are the same | |
+| `operations/backups_and_new_images.py` | After copies in turn, small files may be named as lost. Every other file must read right, and no large one may be named | Sound for the withdrawn promise. It shows that the loss needs no unusual round |
+| The simulator's operator after three empty disks | It asked every shard twice a second for ever. It now stops where `accept-loss` does, and begins again if the cluster has unreadable files. The limit and the health that is required are the same | Sound. It now does less than before to help the cluster |
 
 ## The new mount's last failures
 Whoever gave a verdict here did not write the change.
