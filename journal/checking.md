@@ -1248,6 +1248,7 @@ Whoever gave a verdict here did not write the change.
 | `lab/check`: `rules/held_copies.rs` | `copy_file_range` may give `EPERM` if its node was away or lacked a council, and its file has changed since. | Sound. A fault may turn a call into a clear error, and a copy with no outage or no edit is still blamed. |
 | The differential test | On a node that was paused, a `copy_file_range` that gives `EPERM` is made again, if its source has grown meanwhile. It must then be right. | |
 | `lab/outside/rates.py` | It drops the kernel's pages after each read. On the new mount it had measured those: 1,663 MB/s over links of 50 Mbit/s. | Stricter |
+| `lab/check`: noise | A noise may report `EIO` for 2 s after its node's restart, as it could `ENOTCONN`. A `futimens` was in doubt at a crash, and the record has only the time at which the noise ended. | |
 | `gale`: streams | On the new mount a read may end where Linux splits a write, at the end of its first page. A size could end at any page before, and now only there. | |
 | `a_check_that_fails_keeps_its_records_and_its_verdict` | It also stops a node, since a kill of a second fails no call on the new mount. | Sound. No assertion has changed. |
 | `lab/check`: `Write::split_at` | With buffered reads, the first piece of a write that begins inside a page may show alone until the write is saved, and stay if it fails. | Sound. An unsaved write was never promised whole. It belongs under change 1. |

@@ -7,7 +7,7 @@ use super::writes::Writes;
 use super::{Promise, Report, held_copies, ledgers, overtaken, sheets};
 use crate::content::{Mark, wrong_cell};
 use crate::history::{Gaze, Shared};
-use crate::noise::{BEGIN_TO, Noise};
+use crate::noise::{BEGIN_TO, MAKE_NOISE, Noise};
 use crate::{Call, Event, Fault, History, Nanos, Outage, OutageKind, Reply};
 
 /// How long after a node is back it may still learn that it lost a lock, or a file.
@@ -292,6 +292,10 @@ fn excuses(outage: &Outage, event: &Event, fault: &Fault) -> bool {
             (OutageKind::Crash, Fault::Other(_)) => match event.call {
                 Call::Touch { mapped_at, .. } => mapped_at <= outage.until,
                 Call::Write { file: Shared::Canvas, .. } => {
+                    event.began <= outage.until.saturating_add(OLD_DESCRIPTOR_TIME)
+                }
+                // A change that a crash has left in doubt is reported only when its noise ends.
+                Call::Step(ref step) if step.starts_with(MAKE_NOISE) => {
                     event.began <= outage.until.saturating_add(OLD_DESCRIPTOR_TIME)
                 }
                 _ => event.began <= outage.until,
