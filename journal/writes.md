@@ -43,7 +43,8 @@ Linux splits a cached write after a first page that it lacks, and a direct one a
 A direct append of 256 bytes or more costs one look at its thread's `syscall`, to count its parts. Before that, 12 of 53,038 records of 300 parts were torn, and afterwards none of 8,218.
 A recall first waited only 250 ms for a call to end. The model tore a record whose first piece was waiting for a sweep, so it now waits up to 4 s for a call that is known to need no other machine.
 **A synchronous append could be read in part, with no fault.** The outside check saw it once. A write that aims at the true end is not asked for its flags, so `RWF_APPEND` passed for a plain write, and `O_DSYNC` committed each piece by itself.
-A forced test then saw dozens of half records in 30 appends. Now the pieces of any cached write at the end are left to the `FSYNC` that follows them. Such an append still counts as a plain write in a lapse, and fails if it is overtaken.
+A forced test then saw dozens of half records in 30 appends. Now the pieces of a synchronous append are left to the `FSYNC` that follows them.
+At first that held for any write at the end. But pieces whose `FSYNC` finds no room stay in the buffer and may land later, so a write that its `syscall` shows to be plain is still saved piece by piece, and can give a short count. Such an append still counts as a plain write in a lapse, and fails if it is overtaken.
 
 An asynchronous append of that length is always taken to have further pieces. So the node no longer raises `fs.fuse.max_pages_limit` for its mount, as the old one did: at the kernel's own limit, none of 1,200 lines of 400 parts was torn (W9).
 

@@ -180,12 +180,14 @@ def insist(role, node, dir):
     while not is_over[0]:
         turn = cells_tried[node] = cells_tried[node] + 1
         try:
-            equal(os.pwrite(file, b"\1" * CELL_BYTES, turn * CELL_BYTES), CELL_BYTES)
-            note(f"written {node}", turn)
+            count = os.pwrite(file, b"\1" * CELL_BYTES, turn * CELL_BYTES)
+            # As on a local disk, the room may end after the first page, which Linux sends by itself.
+            assert count == CELL_BYTES or IS_NEW_MOUNT and count == -turn * CELL_BYTES % mmap.PAGESIZE, count
+            note(f"written {node}", turn) if count == CELL_BYTES else note(f"refused {node}", turn, count)
         except OSError as error:
             if error.errno != errno.ENOSPC:
                 raise
-            note(f"refused {node}", turn)
+            note(f"refused {node}", turn, 0)
         note(role)
         linger()
     os.fsync(file)
@@ -365,7 +367,7 @@ def a_refused_write_never_lands_although_its_node_is_paused_or_cut_off(a, b, c, 
         cells, record = saved(c / f"cells{node}"), noted()
         ones = lambda turn: cells.count(1, turn * CELL_BYTES, (turn + 1) * CELL_BYTES)
         equal([turn for turn, in record[f"written {node}"] if ones(turn) != CELL_BYTES], [])
-        equal([turn for turn, in record[f"refused {node}"] if ones(turn)], [])
+        equal([turn for turn, count in record[f"refused {node}"] if ones(turn) != count], [])
 
 
 main()

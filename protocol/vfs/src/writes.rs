@@ -156,6 +156,11 @@ impl Vfs {
             self.client.wait_for_room(handle, data.len()).await?;
             let place = self.place(origin, &pages, handle, &aim, flags.append).await?;
             let may_go_on = self.may_go_on(origin, &aim, place, flags).await;
+            // The pieces of an append are saved together, by the `FSYNC` that follows them.
+            let awaits_fsync = flags.sync
+                && is_cached
+                && (may_go_on || may_be_later_piece)
+                && (place == Place::End || self.may_append_by_flag(origin, vnode, offset).await);
             pages.writing.pauses.has_had_pieces.update(|has| has || may_go_on);
             match place {
                 Place::End if self.client.is_amid_append(vnode.ino()) => {}
@@ -177,9 +182,6 @@ impl Vfs {
                 offset.min(lands.start)..aim.end.max(lands.end)
             });
             let revoke = revocation(flags.clears_set_ids);
-            // A write at the end may have `RWF_APPEND`, so its pieces are saved together, by the `FSYNC` that follows them.
-            let is_at_end = place == Place::End || self.client.size(vnode.ino()) == Some(offset);
-            let awaits_fsync = flags.sync && is_cached && is_at_end && (may_go_on || may_be_later_piece);
             let saving = match is_sync && !awaits_fsync {
                 false if may_go_on => Saving::WithNext,
                 true if may_go_on && is_cached && place == Place::End => Saving::WithNext,

@@ -16,7 +16,7 @@ use larkfs_fs::{Allocate, Attr, Handle, Place, Revocation, Seek, WriteMode};
 use larkfs_host::Signal;
 
 use crate::error::{Error, Result};
-use crate::ids::ErrandId;
+use crate::ids::{ErrandId, Vnode};
 use crate::kernel::SystemCall;
 use crate::pages::FilePages;
 use crate::types::Origin;
@@ -95,6 +95,12 @@ impl Vfs {
         };
         former.next_piece.set(appends.then_some((aim.end, origin.thread)));
         Ok(if appends { Place::End } else { Place::At(offset) })
+    }
+
+    /// For a write that has been placed where it aimed.
+    pub(super) async fn may_append_by_flag(&self, origin: Origin, vnode: Vnode, offset: u64) -> bool {
+        self.client.size(vnode.ino()) == Some(offset)
+            && !matches!(self.kernel.system_call(origin).await, SystemCall::Write { appends: None, .. })
     }
 
     /// After an asynchronous write has failed, the kernel itself truncates the file to its own size. That cannot be told
