@@ -24,6 +24,8 @@ The mount first let the mapping be stale for 28 ms, and then let the exit go ear
 
 The price is that such a program, even a killed one, ends only when its node is back. A write-back does not say who is waiting for it. That is a wait in place of a loss.
 
+Each part was left out once. With no wait for the Write token, 10 of 20 `msync`s were missing from the other machine's mapping. With no hiding, 1 of 20 `munmap`s was, and a load on a paused node did not wait.
+
 ## What failed
 - **Halving a stuck drop had not cured the stale loads.** It went round no waiting fill, so it soon had more than 16 stuck ranges and gave up. It also began while fills were still being served. Both were mended at once, so which of them mattered is not known.
   Since then no load has been old. The programs in that test are slow, though: 2 to 12 truncations in a run, because most recalls wait 250 ms for an inode's lock that the kernel's own drop holds.
@@ -69,7 +71,8 @@ A stopping node leaves new changes to its successor, unread. That had two faults
 - An append that the kernel had split was torn, in three planned restarts of three. Its first piece was saved, and the rest went to the successor. The node now finishes it.
 
 ## What is left
-- **Anchors have 2,560 threads between them,** which is five of a full megabyte. Further files' write-backs are answered, and their exits do not wait (L12). So is an anchor that a truncation is waiting for.
+- **Anchors have 2,560 threads between them,** which is enough for four of a full megabyte. Further files' write-backs are answered, and their exits do not wait (L12): 8 of 12 in `many_exit_during_a_pause`, which the old mount passed.
+  Holding them unhidden would trade that for stale mappings. A write-back of one page would do as an anchor, but an exit sends long ones. An anchor that a truncation is waiting for is answered too.
 - **A mapping can be old for a moment after another machine's `munmap`, `exit` or truncation,** if both have stored to that page and over 32 pages are waiting. `sendfile` takes no lock, and so can read a hidden page (W2).
 - **A store that is waiting for a hidden page has its lock.** It gets the old page for an instant when the write-back is answered. This is reasoned, not seen.
 - **L13 gives `EIO` only if** the drop was the node's, of the whole file, the pages were among those 16 MiB, and the input has landed by the `fsync` or within 5 s. It is silent at a lapse, and after a resize or an `O_WRONLY` write on the same machine. By the code, Linux's own drop can still come late

@@ -336,6 +336,21 @@ def exits_with_many_pages(cluster, a, b, c):
     return exits_during_a_pause(cluster, a, b, c, 48 * MIB)
 
 
+def many_exit_during_a_pause(cluster, a, b, c):
+    """Twelve programs have each filled a file. None may end before their node is back."""
+    def fill(name):
+        only_mapped(a + name, MIB).store(0, b"s" * MIB)
+        yield
+        os.read(hear, 1)
+    names, (hear, tell) = list(map(str, range(12))), os.pipe()
+    [save(b + name, b"\0", MIB) for name in names]
+    children = together(*map(fill, names))
+    cluster.signal(0, signal.SIGSTOP), os.write(tell, b"." * len(names)), time.sleep(4)
+    ended = [child for child in children if os.waitpid(child, os.WNOHANG)[0]]
+    cluster.signal(0, signal.SIGCONT), [os.waitpid(child, 0) for child in children if child not in ended]
+    return len(ended), f"{len(ended)} of {len(names)} programs ended with their stores unsaved"
+
+
 def passed_descriptor(_, a, b, c):
     """The holder of a lock stores through a descriptor that a stranger has opened and sent to it."""
     def give():
@@ -376,5 +391,5 @@ def counter_of_short_jobs(_, a, b, c):
 main([exits_side_by_side, saves_side_by_side, unmappings_side_by_side, exits_just_after_a_drop, exits_as_its_manager_changes, exits_after_storing_through_a_drop,
       saves_beside_endless_stores, exits_as_its_lease_lapses, exits_while_saves_stand_still, crossed_files, killed_during_a_pause, killed_with_only_a_mapping, killed_with_many_pages,
       killed_with_many_pages_and_its_descriptor, killed_with_many_files, killed_worker, exits_during_a_pause,
-      exits_with_many_pages, killed_beside_a_live_mapper, worker_outlives_its_killed_parent, passed_descriptor,
+      exits_with_many_pages, many_exit_during_a_pause, killed_beside_a_live_mapper, worker_outlives_its_killed_parent, passed_descriptor,
       live_stores_beside_a_killed_program, live_stores_beside_one_that_exits, counter_of_short_jobs])
