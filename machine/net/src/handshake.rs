@@ -23,6 +23,8 @@ use crate::record::Cipher;
 
 const PATTERN: &str = "Noise_NNpsk0_25519_AESGCM_SHA256";
 const MAGIC: &[u8; 6] = b"larkfs";
+/// It must be the same at every level, or two levels would take each other's keys for wrong ones.
+const PROLOGUE: &[u8] = b"larkfs\x06\x00";
 const PREAMBLE_BYTES: usize = MAGIC.len() + size_of::<Levels>();
 /// An ephemeral public key and a tag.
 const NOISE_BYTES: usize = 32 + 16;
@@ -77,10 +79,9 @@ pub(crate) fn cut_short(received: &[u8], error: io::Error) -> HandshakeError {
 }
 
 fn noise(key: &Key, dialling: bool) -> HandshakeState {
-    let preamble = preamble();
     let build = || {
         let builder = Builder::with_resolver(PATTERN.parse()?, Box::new(Primitives))
-            .prologue(&preamble)?
+            .prologue(PROLOGUE)?
             .psk(0, key)?;
         if dialling { builder.build_initiator() } else { builder.build_responder() }
     };
@@ -171,8 +172,7 @@ mod tests {
     #[test]
     fn the_key_exchange_agrees_with_the_noise_librarys_own() {
         let keys: Keys = Keys::generate().parse().unwrap();
-        let preamble = preamble();
-        let reference = Builder::new(PATTERN.parse().unwrap()).prologue(&preamble).unwrap();
+        let reference = Builder::new(PATTERN.parse().unwrap()).prologue(PROLOGUE).unwrap();
         let mut reference = reference.psk(0, keys.spoken()).unwrap().build_responder().unwrap();
         let (mut ours, mut message) = (noise(keys.spoken(), true), [0; NOISE_BYTES]);
         ours.write_message(&[], &mut message).unwrap();

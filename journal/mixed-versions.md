@@ -1,0 +1,21 @@
+# Two levels in one cluster
+
+## The problem
+[pinned-formats.md](pinned-formats.md) lets a node speak its own level and the one before, and the council raise the level once all know the new one. Unit tests held each rule, but no two builds of different levels had ever met.
+
+## The test
+`lab/formats/mixed-versions` builds the last commit as a release, and again with a patch that adds a level, a field in every renewal of a lease, and a field in a record of the council.
+Under the checker and Blender, four of five nodes get the new program one at a time, then the old, then the new. The fifth follows, the level must rise, and the old program must then refuse a data directory.
+
+## What it found
+- **No upgrade could be undone.** A node stamped its directory with its own format as it started, and the release before refuses that. We saw this while reading, before the first run.
+  The stamp now stays at the older level until the node's map shows the newer. A record of the new level can arrive a moment before the stamp does. The old program would then be refused by the council in any case.
+- **Two levels could not talk at all.** Each end put its own levels into the handshake's prologue, so the first upgraded node was told that it held "a different cluster key". The prologue is now a constant.
+  The levels in the clear are no longer bound to the key, but every sealed datagram carries them too, and no lease can be had without those.
+  This had to be mended before the release, since the older of two builds cannot be changed.
+
+The second run went through every step, and Blender saved and read back 308 frames and scenes without a fault. The checker found 61 violations in 170,673 calls. Those that it printed were writes and appends that a clean stop had cut in two,
+as the drill `clean-stop` showed on that commit's forebear with no upgrade.
+
+## What is left
+A mount is not handed from one build to another, since the keeper's shared memory has no fixed layout. So an upgrade breaks the open files of that one machine, and Blender ends before its own machine's turn.
