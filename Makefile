@@ -66,10 +66,11 @@ test-stalls: build
 	$(STALLS) --faults=calm,kill,cut,$(SICK) --at-leader
 	PATH=$(CURDIR)/target/release:$$PATH python3 lab/bugs/scripts/throughput/tiles_cost_of_a_node.py
 
-# The packages, on three containers that boot systemd. It needs root, and takes five minutes once the program is built.
+# The packages, on three containers that boot systemd. It needs root, and takes ten minutes once the program is built.
 test-package: dist
 	@scripts/setup package-test
 	packaging/test "$$(packaging/build-deb target/dist/larkfs target)"
+	packaging/samba/tests/gateways "$$(packaging/build-deb target/dist/larkfs target)"
 	packaging/test "$$(packaging/build-rpm "$$(packaging/build-deb target/dist/larkfs target)" target)"
 
 lint:

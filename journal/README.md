@@ -11,6 +11,9 @@ Each entry records a design decision: the problem, the options with their number
 - [bounded-work.md](bounded-work.md): One `close` could freeze several nodes. Large changes are now published at once and merged in steps, and the simulator charges for work.
 - [client-parts.md](client-parts.md): The client was split into nine parts with private state, and 200 seeds showed that its behaviour had not changed.
 - [upgrades.md](upgrades.md): Each node converts an older release's metadata by itself, and one renaming makes that count.
+- [mixed-versions.md](mixed-versions.md): Two real builds of different levels could neither talk nor go back, until they were tried.
+- [packages.md](packages.md): One program runs on glibc 2.34, and the RPM is made from the Debian package. Rocky and Ubuntu were not booted.
+- [samba.md](samba.md): Gateways under CTDB need file ids without device numbers, no oplocks, and a lock program that notices a lost lock.
 - [inode-numbers.md](inode-numbers.md): `st_ino` is the inode's id with its bits in another order, below 2^53.
 - [configuration-files.md](configuration-files.md): Quotes and comments are understood, and a line that could be misread is refused.
 - [pinned-formats.md](pinned-formats.md): A test records the wire and disk formats from the source, so that neither can change unnoticed.

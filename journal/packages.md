@@ -1,0 +1,22 @@
+# One program for three distributions
+
+## The problem
+Studios run the RHEL family, and the only package was Debian's. It asked for the glibc of the machine that had built it, 2.36, which kept it off Ubuntu 22.04 too.
+
+## The program
+We expected to need a static build with musl, or an old sysroot. But a build on Debian 12 uses no symbol newer than glibc 2.34, which is RHEL 9's. musl would have changed the allocator under every measurement, and lost users' names from LDAP.
+So `build-deb` reads the version from the program, and warns if it is above 2.34. The RPM is made from the Debian package, so the two have the same files and the same scripts.
+
+## What was tried
+| Trial | Result |
+|---|---|
+| `cargo install --locked --git`, and that program in the `.deb`, on three containers of Debian 12 under systemd | 16 of 16 checks |
+| The same, on Debian 13 | 16 of 16 |
+| The `.rpm` of a development build, installed by `rpm --nodeps` on Debian 12 | 16 of 16 |
+| Three nodes linked to Red Hat's build of glibc 2.34, from conda-forge's sysroot | They formed a cluster, and a 20 MB file read back right |
+
+No image of Rocky or Ubuntu was within reach. Linux 5.14 with Red Hat's changes, SELinux and systemd 249 are therefore untried.
+
+## Several disks
+`--data` still takes one directory. A store is one file with one index, one queue of batches and one history by which the council notices that it has lost something, and each of those would have to be kept for each disk.
+Until then, join the disks with LVM, at the price that one failure costs the whole node's data a rebuild.
