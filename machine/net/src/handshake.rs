@@ -80,9 +80,8 @@ pub(crate) fn cut_short(received: &[u8], error: io::Error) -> HandshakeError {
 
 fn noise(key: &Key, dialling: bool) -> HandshakeState {
     let build = || {
-        let builder = Builder::with_resolver(PATTERN.parse()?, Box::new(Primitives))
-            .prologue(PROLOGUE)?
-            .psk(0, key)?;
+        let builder =
+            Builder::with_resolver(PATTERN.parse()?, Box::new(Primitives)).prologue(PROLOGUE)?.psk(0, key)?;
         if dialling { builder.build_initiator() } else { builder.build_responder() }
     };
     build().expect("the pattern is one that this build supports")
