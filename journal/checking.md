@@ -1264,7 +1264,7 @@ Whoever gave a verdict here did not write the change.
 | `writes_beyond_a_share.py` | It stays marked (S8). With `refusable`, only calls beyond the first 512 may be refused, and each file must have just what its call has reported. | Accepted. |
 | `so_do_appends_that_the_node_could_not_foresee`, and three cases of `kernel/appends.py` | They stay marked (W3). Two new scenarios hold the bytes and the next position, and the position under a lock. | Accepted. The scenario about the lock came later. |
 | `ring_appends_are_refused.py`, `overtaken_ring_append.py` | They stay marked (W18): see [old-sizes.md](old-sizes.md). | Accepted, as an error whose trigger is wider than before: AIO gets it too, with no fault. |
-| `a_refused_write_never_lands_although_its_node_is_paused_or_cut_off` | On the new mount a write may end after its first page, with a short count, when the room ends. The cell must then have just that many bytes. | |
+| `a_refused_write_never_lands_although_its_node_is_paused_or_cut_off` | On the new mount a write may end after its first page, with a short count, when the room ends. The cell must then have just that many bytes. | Sound. The count is true, as on a local disk, and the bytes must match it. |
 | `a_browser_sees_traffic_and_then_a_death_but_no_file_name` | It expects the machines' names on the tiles, where it expected their ids. | Sound, by a second person. |
 | `sim --routine` | New. After its first run on 97 nodes, it waits for the queues of locks to empty for as long as calls keep ending, and then the usual two minutes (turns.md). | Sound. The wait ends once no call ends, and the limit on each call stays. |
-| `users_store_on_a_full_cluster.py` | It opens its temporary directory to its two users, who could not reach the mount. | |
+| `users_store_on_a_full_cluster.py` | It opens its temporary directory to its two users, who could not reach the mount. | Sound, and stricter. |
