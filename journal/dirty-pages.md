@@ -70,6 +70,8 @@ A stopping node leaves new changes to its successor, unread. That had two faults
 - Six stops of twelve took 20 s. The node's own drop waited for a page that such a write had locked. Once the keeper has swept, the node now waits for no drop, and twelve stops took under 4 s each.
 - An append that the kernel had split was torn, in three planned restarts of three. Its first piece was saved, and the rest went to the successor. The node now finishes it.
 
+Afterwards the checker found nothing wrong in 24 stops and 121,000 calls. A call elsewhere still waited 4 s once, probably for a pause that a write in the spool kept from beginning.
+
 ## What is left
 - **Anchors have 2,560 threads between them,** which is enough for four of a full megabyte. Further files' write-backs are answered, and their exits do not wait (L12): 8 of 12 in `many_exit_during_a_pause`, which the old mount passed.
   Holding them unhidden would trade that for stale mappings. A write-back of one page would do as an anchor, but an exit sends long ones. An anchor that a truncation is waiting for is answered too.
