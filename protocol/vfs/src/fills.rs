@@ -31,15 +31,18 @@ impl Vfs {
         let (pages, asked) = (self.pages.of(vnode).ok_or(Error::Unusable)?, offset..offset + len as u64);
         let (request, hole) = (pages.lock(asked.clone()), pages.writing.clearing.begun_in(&asked));
         // The kernel asks again for any page of a read ahead that is wanted.
-        let reads_ahead = len as u64 > PAGE_BYTES;
-        if reads_ahead && hole.is_some() {
+        if len as u64 > PAGE_BYTES && hole.is_some() {
             return Err(Error::Interrupted);
         }
         self.announce_lingering(&pages).await;
         self.allow_for_sweep(vnode, len as u64).await?;
         let (mut times_overtaken, mut unsettled_tries) = (0, 0);
+        let mut pause = None;
         loop {
             request.end_serving();
+            if pause.is_none() && !self.client.holds_map(vnode.ino()) {
+                pause = self.keep_writes_out(&pages);
+            }
             self.lapses.in_time().await;
             pages.writing.stores.taken().await;
             if !pages.is_kept_serving() {
@@ -65,9 +68,8 @@ impl Vfs {
                 let cleared = cut.filter(|&at| is_past_cut(at));
                 let would_be_cleared = cleared.is_some_and(|at| *self.kernel_sizes(vnode).end() > at);
                 cleared.inspect(|&at| pages.padding.note_fill(at..at.next_multiple_of(PAGE_BYTES)));
-                // Whoever is in the way may be waiting for this very page.
-                let tries_max = if reads_ahead { 1 } else { UNSETTLED_TRIES_MAX };
-                if would_be_cleared || ends_early && unsettled_tries >= tries_max {
+                // Whoever is in the way is waiting for this very page. The kernel asks again if it was only reading ahead.
+                if would_be_cleared || ends_early && unsettled_tries == UNSETTLED_TRIES_MAX {
                     self.host.meters().add("mount_fills_refused", 1);
                     return Err(Error::Interrupted);
                 } else if ends_early {

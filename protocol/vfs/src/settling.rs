@@ -7,6 +7,7 @@
 use std::cell::RefCell;
 use std::collections::{BTreeMap, BTreeSet};
 use std::ops::RangeInclusive;
+use std::rc::Rc;
 use std::time::Duration;
 
 use futures::FutureExt;
@@ -105,13 +106,23 @@ impl Vfs {
 
     /// Settles a vnode to its present attributes, for the sake of calls that would not ask.
     pub(crate) async fn settle_unasked(&self, vnode: Vnode) {
-        // Too large a size does no harm until a fill, which settles the vnode itself.
         while let Ok(attr) = self.client.peek(vnode.ino()).await
             && !self.settle(vnode, &attr).await
-            && self.pages.of(vnode).is_some()
-            && *self.kernel_sizes(vnode).start() < attr.size
+            && let Some(pages) = self.pages.of(vnode)
         {
+            if *self.kernel_sizes(vnode).start() >= attr.size {
+                return self.lower_later(pages, attr).await;
+            }
             self.host.sleep(STUCK_AFTER / 4).await;
+        }
+    }
+
+    /// Too large a size does no harm to readers, whose fills settle the vnode. But writes must wait for that.
+    async fn lower_later(&self, pages: Rc<FilePages>, attr: Attr) {
+        let (vfs, vnode) = (self.shared(), pages.vnode());
+        if self.client.is_open_for_writing(vnode.ino()) && !pages.is_changing() {
+            let pause = self.shared().pause_writes(pages).await;
+            self.host.spawn(async move { drop((vfs.settle_fully(vnode, attr).await, pause)) });
         }
     }
 

@@ -202,7 +202,9 @@ impl Vfs {
             return written;
         }
         let grows = written.is_ok() && aim.end > *self.kernel_sizes(vnode).start();
-        let is_in_pages = stale.is_none();
+        let has_lowered =
+            written.is_ok() && self.is_too_long(&pages) && Box::pin(self.lower_amid_write(&pages)).await;
+        let is_in_pages = stale.is_none() && !has_lowered;
         if let Some(stale) = stale.or(pages.may_have_refilled(&aim).then(|| aim.clone())) {
             self.forget_pages(&pages, stale, grows).await;
         }

@@ -9,7 +9,8 @@ use std::pin::pin;
 use std::rc::Rc;
 use std::time::Duration;
 
-use futures::future::select;
+use futures::FutureExt;
+use futures::future::{pending, select};
 use larkfs_fs::{Handle, WriteMode};
 use larkfs_host::Signal;
 
@@ -67,6 +68,35 @@ impl Vfs {
             }
         }
         pause
+    }
+
+    /// For when the kernel's size may be too large. It takes no lower one during a cached write past its end, and such a write
+    /// waits for any fill of its pages, which waits for the true size. So no write should begin until the result is dropped.
+    pub(crate) fn keep_writes_out(&self, pages: &Rc<FilePages>) -> Option<impl Sized + use<>> {
+        let pause = self
+            .shared()
+            .pause_writes(pages.clone())
+            .then(async |pause| drop((pause, pending::<()>().await)));
+        self.client.is_open_for_writing(pages.vnode().ino()).then(|| self.host.spawn_scoped(pause))
+    }
+
+    /// Whether another machine has cut the file, and fills are waiting for the kernel to learn of that.
+    pub(super) fn is_too_long(&self, pages: &FilePages) -> bool {
+        let vnode = pages.vnode();
+        pages.is_being_read()
+            && self.client.size(vnode.ino()).is_some_and(|size| size < *self.kernel_sizes(vnode).end())
+    }
+
+    /// The writer's next call would get the inode's lock before any pause. False if this one is not to be interrupted.
+    pub(super) async fn lower_amid_write(&self, pages: &FilePages) -> bool {
+        if !pages.padding.is_allowed() || pages.writing.pauses.is_unfinished.get() {
+            return false;
+        }
+        let (_idle, vnode) = (pages.writing.pauses.idle(), pages.vnode());
+        let lowered =
+            async { self.settle(vnode, &self.client.peek(vnode.ino()).await.ok()?).await.then_some(()) };
+        let _or_a_fill_does = self.host.timeout(PATIENCE, lowered).await;
+        true
     }
 
     /// Serves the node's own `fsync`. In a lapse no write gets a token anyway, and one that waited for the lock could not be killed.
