@@ -31,7 +31,8 @@ impl Vfs {
         let (pages, asked) = (self.pages.of(vnode).ok_or(Error::Unusable)?, offset..offset + len as u64);
         let (request, hole) = (pages.lock(asked.clone()), pages.writing.clearing.begun_in(&asked));
         // The kernel asks again for any page of a read ahead that is wanted.
-        if len as u64 > PAGE_BYTES && hole.is_some() {
+        let is_in_the_way = || len as u64 > PAGE_BYTES && pages.writing.clearing.begun_in(&asked).is_some();
+        if is_in_the_way() {
             return Err(Error::Interrupted);
         }
         self.announce_lingering(&pages).await;
@@ -69,7 +70,9 @@ impl Vfs {
                 let would_be_cleared = cleared.is_some_and(|at| *self.kernel_sizes(vnode).end() > at);
                 cleared.inspect(|&at| pages.padding.note_fill(at..at.next_multiple_of(PAGE_BYTES)));
                 // Whoever is in the way is waiting for this very page. The kernel asks again if it was only reading ahead.
-                if would_be_cleared || ends_early && unsettled_tries == UNSETTLED_TRIES_MAX {
+                if would_be_cleared
+                    || ends_early && (unsettled_tries == UNSETTLED_TRIES_MAX || is_in_the_way())
+                {
                     self.host.meters().add("mount_fills_refused", 1);
                     return Err(Error::Interrupted);
                 } else if ends_early {

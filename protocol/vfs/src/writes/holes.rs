@@ -146,12 +146,13 @@ impl Vfs {
     ) -> Result<Rc<Hole>> {
         let (vnode, first_page) = (pages.vnode(), bytes.start - bytes.start % PAGE_BYTES);
         let size = self.client.peek(vnode.ino()).await?.size;
-        // Another machine has just cut the file. The kernel takes no lower size during this call, so no fill of the last
-        // page could be answered, and the caller would wait for that page. Failing the fill would give a reader `SIGBUS`.
+        // Another machine has just cut the file. The kernel takes no lower size during this call, so no fill of the last page
+        // can be answered, and the caller would wait for that page. Only a read ahead can be refused without harm.
         let end = size.max(bytes.end);
+        let last_page = end - end % PAGE_BYTES;
         if how.grow
-            && bytes.end > end - end % PAGE_BYTES
-            && (pages.has_had_pages() || pages.is_being_read())
+            && bytes.end > last_page
+            && pages.locked().contains(&(last_page..last_page + PAGE_BYTES))
             && *self.kernel_sizes(vnode).end() > end
             && self.kernel.peek(vnode).await.is_some_and(|copy| copy.size > end)
         {
@@ -160,7 +161,7 @@ impl Vfs {
         // The caller comes to the pages at the ends only once, so a later fill could not know which bytes to give.
         let ends = [bytes.start, bytes.end].into_iter().filter(|it| !it.is_multiple_of(PAGE_BYTES));
         let loads = ends
-            .filter(|_| pages.writing.stores.has_mapper())
+            .filter(|_| pages.writing.stores.has_mapper() && *self.kernel_sizes(vnode).end() <= size)
             .map(|it| self.kernel.load_page(vnode, it - it % PAGE_BYTES));
         let _or_they_are_filled_later = self.host.timeout(PATIENCE, join_all(loads)).await;
         let replaced = self.client.pin_pages(vnode.ino(), first_page..bytes.end).await?;
