@@ -1246,10 +1246,10 @@ Whoever gave a verdict here did not write the change.
 |---|---|---|
 | `each_way_of_saving_waits_for_few_commits` | Its model of the kernel takes no time to drop pages, which a `close` now does. | Sound. It counts commits by time, and one more would still fail it. |
 | `lab/check`: `rules/held_copies.rs` | `copy_file_range` may give `EPERM` if its node was away or lacked a council, and its file has changed since. | Sound. A fault may turn a call into a clear error, and a copy with no outage or no edit is still blamed. |
-| The differential test | On a node that was paused, a `copy_file_range` that gives `EPERM` is made again, if its source has grown meanwhile. It must then be right. | |
+| The differential test | On a node that was paused, a `copy_file_range` that gives `EPERM` is made again, if its source has grown meanwhile. It must then be right. | Sound. It needs that node's absence and a growth, and the copy must then be right. |
 | `lab/outside/rates.py` | It drops the kernel's pages after each read. On the new mount it had measured those: 1,663 MB/s over links of 50 Mbit/s. | Stricter |
-| `lab/check`: noise | A noise may report `EIO` for 2 s after its node's restart, as it could `ENOTCONN`. A `futimens` was in doubt at a crash, and the record has only the time at which the noise ended. | |
-| `gale`: streams | On the new mount a read may end where Linux splits a write, at the end of its first page. A size could end at any page before, and now only there. | |
+| `lab/check`: noise | A noise may report `EIO` for 2 s after its node's restart, as it could `ENOTCONN`. A `futimens` was in doubt at a crash, and the record has only the time at which the noise ended. | Sound. It holds only for that node's crash, and for as long as an old descriptor's error already did. |
+| `gale`: streams | On the new mount a read may end where Linux splits a write, at the end of its first page. A size could end at any page before, and now only there. | Sound: change 1, for the one place at which Linux splits. Sizes are held more strictly than before. |
 | `a_check_that_fails_keeps_its_records_and_its_verdict` | It also stops a node, since a kill of a second fails no call on the new mount. | Sound. No assertion has changed. |
 | `lab/check`: `Write::split_at` | With buffered reads, the first piece of a write that begins inside a page may show alone until the write is saved, and stay if it fails. | Sound. An unsaved write was never promised whole. It belongs under change 1. |
 | `lab/check`: `refuses_a_file_with_pages` | A scene replaces no other if a node has gone while it held that open `O_RDWR` and had read it. | **Looser,** and accepted as a clear error after a fault: B9 is wider than on the old mount. At first any earlier read excused it. That was refused, so the worker now records when it holds and closes a scene. Any worker's read on that node counts (seed 30375). That form is sound. |

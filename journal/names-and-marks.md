@@ -46,6 +46,16 @@ An offset stands for a name, in a table that died with the process, so the next 
 After an `unlink` the kernel subtracts one from its own count of links, and refuses to link a file that has none. The node showed it one too many beforehand, but another machine's `chmod` could start an errand that showed the true count in between.
 Every errand now adds the removals that are under way. The scenario passed five times of five.
 
+### Old rights amid links
+On a busy host the same scenario then kept a user out once in 800 tries. As a test of the model of Linux it failed on 24 seeds of 40, and also let the user *in*.
+
+| Change | Seeds that fail |
+|---|---|
+| My first guess: a late errand of `unlink` brings old rights. Every errand now carries the newest that the node knows. | 21 of 40 |
+| The answer to `LINK` could bring another machine's new rights, and the node counted them as installed before its caller had taken them in. They now count as unknown, so the next caller settles them. | 0 of 100, with the first change |
+
+A `chmod` here still counts at once, which saves an errand for each file of a `cp -a`. So while one is taking its answer in, another caller can miss a change that another machine has made during that same call. No test shows it.
+
 ## When a file is marked (B9, B18)
 A store to a mapping sends no request, so a file that may be mapped for writing must be marked. It used to be marked from an `O_RDWR` open until 5 ms after the release.
 Seeds 46 and 7009 were a node that went within those 5 ms, after its `close` had returned. In 46 that node's own `rename` was then refused, since it was sent again under a new lease before the mark had been renewed.

@@ -18,7 +18,7 @@ use crate::rights::{STICKY, has_set_ids};
 use crate::settling::PATIENCE;
 use crate::types::{AttrChange, AttrReply, Origin, Time};
 use crate::vfs::Vfs;
-use crate::vnodes::Role;
+use crate::vnodes::{Role, rights_of};
 
 /// The kernel checks who may write only in these.
 const XATTR_NAMESPACES: [&str; 4] = ["user.", "trusted.", "security.", ACLS];
@@ -107,7 +107,7 @@ impl Vfs {
 
     async fn attr_for(&self, errand: Errand, vnode: Vnode) -> Result<Attr> {
         if let Errand::Refresh(_, attr) = errand {
-            return Ok(self.before_unlinks(vnode, *attr));
+            return Ok(self.before_unlinks(vnode, self.with_newest_rights(vnode, *attr)));
         }
         let attr = match self.vnodes.with(vnode, |known| known.kind) {
             Some(kind) => Attr::blank(vnode.ino(), kind),
@@ -141,7 +141,12 @@ impl Vfs {
         }
         .await;
         ScopeGuard::into_inner(unanswered);
-        Ok(self.impose(origin, vnode, changed?))
+        let reply = self.impose(origin, vnode, changed?);
+        // Nobody can expect the rights that this call sets until it has returned.
+        if set.mode.is_some() || set.revoke == Revocation::Everything {
+            self.vnodes.with(vnode, |known| known.rights = Some(rights_of(&reply.attr)));
+        }
+        Ok(reply)
     }
 
     async fn change_of(&self, origin: Origin, vnode: Vnode, change: AttrChange) -> Result<SetAttr> {

@@ -128,8 +128,7 @@ impl Vfs {
 
     async fn install(&self, errand: ErrandId, vnode: Vnode, attr: &Attr) -> bool {
         self.host.meters().add("mount_settlings", 1);
-        self.vnodes
-            .with(vnode, |it| it.newest_rights = it.newest_rights.max(Some((attr.version, rights_of(attr)))));
+        self.with_newest_rights(vnode, *attr);
         // A write's answer can only raise the size, so only a cut need wait for it.
         let is_of_write = self.pages.of(vnode).is_some_and(|it| !it.writing.last_aim.borrow().is_empty());
         if !is_of_write || *self.kernel_sizes(vnode).end() > attr.size {
@@ -223,8 +222,11 @@ impl Vfs {
     /// For when the size cannot be made right, or writes keep voiding the answers. Those writes take turns at the inode's
     /// lock, and so does this. But the lock may also be held by somebody who is waiting for this.
     async fn install_rights(&self, vnode: Vnode, attr: &Attr) -> bool {
-        let are_old =
-            |known: &mut Known| known.rights != Some(rights_of(attr)) && known.version <= attr.version;
+        let are_old = |known: &mut Known| {
+            let is_newest =
+                known.newest_rights.is_none_or(|it| it.0 <= attr.version || it.1 == rights_of(attr));
+            known.rights != Some(rights_of(attr)) && known.version <= attr.version && is_newest
+        };
         let (errand, _given_up) = self.errands.begin(Errand::ShowRights(Box::new(*attr)));
         let mut touched = None;
         while self.vnodes.get(vnode, are_old) == Some(true) {
@@ -263,7 +265,16 @@ impl Vfs {
         let is_newest = |_: &Attr| self.vnodes.with(vnode, |known| known.version <= attr.version);
         let attr = self.sparing_pages(vnode, attr).filter(is_newest).ok_or(Error::TryAgain)?;
         self.vnodes.with(vnode, |known| known.imposed_on = Some(origin.thread));
-        Ok(AttrReply { attr, timeout: Duration::ZERO })
+        Ok(AttrReply { attr: self.with_newest_rights(vnode, attr), timeout: Duration::ZERO })
+    }
+
+    /// Notes the rights in `attr`, or replaces them with later ones. Whoever brings attributes to the kernel can be late.
+    pub(crate) fn with_newest_rights(&self, vnode: Vnode, attr: Attr) -> Attr {
+        let (_, (mode, uid, gid)) = self.vnodes.with(vnode, |known| {
+            let newer = known.newest_rights.filter(|&(version, _)| version > attr.version);
+            *known.newest_rights.insert(newer.unwrap_or((attr.version, rights_of(&attr))))
+        });
+        Attr { mode, uid, gid, ..attr }
     }
 
     /// Narrows the sizes that the kernel may have to one, if it can.
@@ -418,6 +429,7 @@ impl Vfs {
 
     /// Prepares the answer to a `GETATTR` or `LOOKUP`. Returns whether the kernel may keep it, and voids it if not.
     pub(crate) fn show(&self, vnode: Vnode, attr: &Attr) -> bool {
+        self.with_newest_rights(vnode, *attr);
         let (is_settled, is_open) = (self.is_settled(vnode, attr), self.pages.of(vnode).is_some());
         let (is_newest, has_new_mtime) = self.vnodes.with(vnode, |known| {
             (attr.version >= known.version && known.unlinks == 0, known.mtime != Some(attr.mtime))
@@ -441,18 +453,15 @@ impl Vfs {
     }
 
     /// Prepares the answer to a `SETATTR`, `LINK` or `CREATE`, which nothing can void. The vnode should be settled.
-    pub(crate) fn impose(&self, origin: Origin, vnode: Vnode, mut attr: Attr) -> AttrReply {
-        let newer = self
-            .vnodes
-            .with(vnode, |known| known.newest_rights)
-            .filter(|&(version, _)| version > attr.version);
-        (attr.mode, attr.uid, attr.gid) = newer.map_or(rights_of(&attr), |(_, rights)| rights);
+    pub(crate) fn impose(&self, origin: Origin, vnode: Vnode, attr: Attr) -> AttrReply {
+        let attr = self.with_newest_rights(vnode, attr);
         self.errands.give_up_refreshing_below(vnode, u64::MAX);
         self.note_shown(vnode, &attr);
         let is_old = self.vnodes.with(vnode, |known| {
             known.is_shrinking |= attr.size < *known.sizes.end() && self.pages.of(vnode).is_some();
-            (known.imposed_on, known.rights, known.sizes) =
-                (Some(origin.thread), Some(rights_of(&attr)), attr.size..=attr.size);
+            (known.imposed_on, known.sizes) = (Some(origin.thread), attr.size..=attr.size);
+            // Other callers must not go by new rights before this one has taken them in.
+            known.rights.take_if(|it| *it != rights_of(&attr));
             std::mem::replace(&mut known.version, attr.version) > attr.version
         });
         if is_old {

@@ -68,7 +68,7 @@ pub(crate) struct Known {
     /// The kernel's size is one of these.
     pub sizes: RangeInclusive<u64>,
     pub rights: Option<Rights>,
-    /// Those that are being installed, or were last, with their version.
+    /// The latest that have been shown or installed, or are about to be, with their version.
     pub newest_rights: Option<(u64, Rights)>,
     pub mtime: Option<Timestamp>,
     /// [`Attr::rights_version`] when a caller that cannot be seen last had this directory's lock.

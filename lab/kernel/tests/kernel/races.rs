@@ -374,3 +374,25 @@ fn a_name_that_all_move_back_and_forth_is_moved_by_one_at_a_time() {
         assert_eq!(balance.get(), i32::from(stations[0].run(async |it| it.stat("1").await.is_ok())));
     });
 }
+
+#[test]
+fn a_right_changes_while_this_machine_links_and_unlinks_the_file() {
+    for_each_seed(|world, stations, _| {
+        let [owner, user, ..] = stations else { unreachable!() };
+        owner.save("file", "bytes");
+        let linker = user.linux.program(0);
+        let links = user.computer.spawn(async move {
+            while linker.link("file", "link").await.and(linker.unlink("link").await).is_ok() {}
+        });
+        for bits in [0o700, 0o755].repeat(CHANGES) {
+            owner.run(async move |it| it.set_attr("file", mode(bits)).await.unwrap());
+            for _ in 0..3 {
+                let opened =
+                    user.run_as(ARTIST, async |it| it.open("file", OpenFlags::default()).await.map(drop));
+                assert_eq!(opened, if bits == 0o755 { Ok(()) } else { Err(Refusal::Denied.into()) });
+                world.run_for(STALL_MAX / 4);
+            }
+        }
+        assert!(!links.is_ready(), "a link has failed");
+    });
+}
