@@ -126,21 +126,18 @@ impl Reader {
         }
         let lingers = self.misses < MISSES_MAX || self.misses.is_multiple_of(REQUESTS_PER_TRIAL);
         let began = Instant::now();
-        // This is never given up, so it must yield: the caller may have been woken on this very core.
-        while is_streaming && began.elapsed() < STREAM_LINGER_TIME {
-            thread::yield_now();
-            if let Some(requests) = self.take()? {
-                return Ok(requests);
+        while lingers && began.elapsed() < if is_streaming { STREAM_LINGER_TIME } else { LINGER_TIME } {
+            // The caller may have been woken on this very core. But a busy machine may keep that for milliseconds, which
+            // only a long run of calls makes up for.
+            if is_streaming {
+                thread::yield_now();
             }
-        }
-        self.stream.note_gap();
-        // It does not yield: a busy machine would keep the core for milliseconds.
-        while lingers && began.elapsed() < LINGER_TIME {
             if let Some(requests) = self.take()? {
                 self.misses = 0;
                 return Ok(requests);
             }
         }
+        self.stream.note_gap();
         self.misses = self.misses.wrapping_add(1);
         loop {
             let Connection { device, nodes_bell, .. } = &*self.connection;
