@@ -17,5 +17,7 @@ Under the checker and Blender, four of five nodes get the new program one at a t
 The second run went through every step, and Blender saved and read back 308 frames and scenes without a fault. The checker found 61 violations in 170,673 calls. Those that it printed were writes and appends that a clean stop had cut in two,
 as the drill `clean-stop` showed on that commit's forebear with no upgrade.
 
+Once that had been cured, a third run, of 41dcbdfc, held every promise in 132,308 calls, with 128 of Blender's frames. All three runs used the new mount.
+
 ## What is left
 A mount is not handed from one build to another, since the keeper's shared memory has no fixed layout. So an upgrade breaks the open files of that one machine, and Blender ends before its own machine's turn.

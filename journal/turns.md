@@ -37,4 +37,7 @@ All are from the simulator, under the model of Linux, with the checker's load on
 The large run first failed: two waits for a range lock had not ended two minutes after the load stopped. Its 194 workers queue for the same few bytes, and each holds them for 1.7 s on average.
 The run now waits for as long as calls keep ending, and all of them then did. Its load is far lighter than the peak's, and no real cluster of that size has been rebooted.
 
+Twelve real nodes on four cores of a very busy host went through the drill `reboot-wave` four times, and held every promise in 129,048 calls. The longest call on another node took 3.6 s, against 1.5 s with no fault.
+That misses the 2 s. It was a touch of a shared mapping, on the new mount, and we did not find out how much of it was the host's.
+
 With real processes, twelve on one host, eight caches were killed within 20 s. Status said `ok` in all 25 looks of the next five seconds, and all eight 50 MB scenes read right.
