@@ -79,7 +79,9 @@ What is left is a file that a dead machine had open `O_RDWR` *and had read*. Lin
 | Drop such pages after a few seconds | Reads from the cache are unseen too, so busy files would lose their pages again and again, and the window would only be shorter. Not built. |
 | **Keep the mark** | The harm is one clear error after a machine's death, and `touch` mends it. |
 
-The other five failures among those seeds were the checker's. Linux sends a cached write that begins inside a page in two pieces, so the first can show alone until the write is saved, or stay after `ENOSPC` or a crash.
+Of the next 400 seeds one failed, for that same reason. The checker now allows for it, and 400 more were clean.
+
+The other five failures among the first 300 were the checker's. Linux sends a cached write that begins inside a page in two pieces, so the first can show alone until the write is saved, or stay after `ENOSPC` or a crash.
 
 ## Second uses
 These are the requests that a program waits for in its second run. Python imports 144 modules, and USD opens 301 layers.
@@ -91,6 +93,15 @@ These are the requests that a program waits for in its second run. Python import
 
 Each file also costs `OPEN` and `FLUSH`, and Python adds an `IOCTL`. The log of requests showed names that had been lent, and were looked up all the same. Programs look at a name twice in a row, and the answer to the second look, which has no
 timeout, was taken in after the errand's. So a name is now lent 10 ms later.
+
+With both changes, `lab/programs/run` gave these times for a second run, over those of a local disk, against a target of 1.2. They are rough: a development build, with three nodes and the program on four cores of a very busy host.
+
+| Program | Three runs |
+|---|---|
+| A texture cache of 200 MB | 0.97, 0.95, 1.06 |
+| A USD scene of 300 layers | 1.14, **1.34**, 1.09 |
+| Python's imports | **1.47, 1.78, 1.80** |
+| A deep `stat` from Python, in µs | 3.4, 3.5, 3.0 |
 
 | Not done | Why |
 |---|---|
