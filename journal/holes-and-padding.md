@@ -55,3 +55,10 @@ There were four causes. A trace of fills, sweeps and sizes showed each within a 
 | A truncation's sweep of its last page waited for a fill of another page. That fill waited for the truncation, which gave up first. | A sweep waits only for fills in its range, and no fill waits for a truncation's lock. | `nor_does_a_file_that_two_machines_shorten_at_once` had failed in 5 runs of 12. |
 
 The first cure has a price. A file whose last page is mapped through such a handle now grows 100 ms later, as it did for other handles.
+
+### A truncation that waits for its last page
+`a_truncation_that_is_overtaken_by_a_lapse_clears_no_contents` gave 3,692 zeroes in a copy. A truncation had been answered, and its caller was waiting for a fill of the last page while the node was paused and another machine appended.
+The node came back, waited 250 ms for the caller to let go of the inode's lock, gave up, raised the size and answered the fill. The caller then cleared the rest of that page, which by now was contents.
+
+That is the second cause above again, with a truncation for the writer, and the node's own cuts already had the rule. So the size does not rise while that fill is unanswered. The fill goes first, under the old size, and the rest of its page counts as padding.
+The caller still needs a core within the usual 250 ms after that, or within the 100 ms of padding on a node that runs no errands.

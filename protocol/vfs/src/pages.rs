@@ -42,6 +42,8 @@ pub(crate) struct FilePages {
     /// The latest lapse after which the kernel has had the true size.
     pub caught_up_at_lapse: Cell<u64>,
     pub padding: Padding,
+    /// A truncation to this size has been answered, and its caller may yet clear the rest of that page.
+    pub truncated_to: Cell<Option<u64>>,
     extent: RefCell<Extent>,
     changed: Signal,
     pub writing: Writing,
@@ -186,6 +188,11 @@ impl FilePages {
         self.locked.borrow().iter().any(|it| overlap(&it.bytes, bytes))
     }
 
+    /// If so, its caller will clear that page once the fill has been answered, whatever the size is by then.
+    pub fn truncation_awaits_fill(&self) -> bool {
+        self.truncated_to.get().is_some_and(|at| self.is_filling(&(at..at.next_multiple_of(PAGE_BYTES))))
+    }
+
     /// The kernel drops all pages, unasked, when such a handle is mapped.
     pub fn note_direct_handle(&self) {
         let mut extent = self.extent.borrow_mut();
@@ -224,6 +231,11 @@ impl FilePages {
         self.extent.borrow_mut().refilled.iter_mut().for_each(|refilled| widen(refilled, &asked));
         if end < asked.end {
             self.padding.note_fill(end..asked.end);
+        }
+        if let Some(at) = self.truncated_to.get().filter(|at| (asked.start..end).contains(at)) {
+            self.truncated_to.set(None);
+            self.padding.note_fill(at..at.next_multiple_of(PAGE_BYTES));
+            self.padding.note_removal();
         }
         self.padding.note_reader(thread);
         self.filled_at.set(Some(self.host.now()));
@@ -380,6 +392,7 @@ impl Pages {
             sweeps: Cell::new(0),
             filled_at: Cell::new(None),
             caught_up_at_lapse: Cell::new(0),
+            truncated_to: Cell::new(None),
             padding: Padding::new(&self.host, self.kernel.clone(), vnode),
             extent: RefCell::default(),
             changed: Signal::default(),

@@ -18,7 +18,7 @@ use crate::errands::Errand;
 use crate::error::{Error, Result};
 use crate::ids::{ErrandId, Vnode};
 use crate::kernel::{Finished, KernelCopy};
-use crate::pages::{FilePages, STUCK_AFTER};
+use crate::pages::{FilePages, PAGE_BYTES, STUCK_AFTER};
 use crate::types::{AttrReply, Origin};
 use crate::vfs::Vfs;
 use crate::vnodes::{Known, rights_of};
@@ -137,6 +137,10 @@ impl Vfs {
         let mut serving = None;
         let _resizing;
         if let Some(pages) = self.pages.of(vnode) {
+            // Readers would take what it clears for contents. The fill goes first, and the size rises afterwards.
+            if pages.truncation_awaits_fill() && *self.kernel_sizes(vnode).end() < attr.size {
+                return false;
+            }
             let sizes = self.find_size(vnode).await;
             _resizing = self.begin_resizing(pages.clone(), sizes.clone());
             if *sizes.start() < attr.size && !self.raise(&pages, attr.size).await {
@@ -195,7 +199,8 @@ impl Vfs {
             }
             self.kernel.hurry(vec![thread]).await;
             hurry_at = self.host.now() + STUCK_AFTER;
-            if self.may_yet_raise(vnode).await {
+            let awaits_fill = || self.pages.of(vnode).is_some_and(|it| it.truncation_awaits_fill());
+            if self.may_yet_raise(vnode).await || awaits_fill() && self.has_shrunk(vnode).await {
                 return;
             } else if self.host.now() >= give_up_at && self.has_shrunk(vnode).await {
                 self.note_locked(vnode);
@@ -214,6 +219,7 @@ impl Vfs {
     pub(crate) fn note_locked(&self, vnode: Vnode) {
         self.vnodes.get(vnode, |known| known.imposed_on = None);
         if let Some(pages) = self.pages.of(vnode) {
+            pages.truncated_to.take();
             pages.writing.last_aim.take();
             pages.writing.clearing.end();
         }
@@ -456,6 +462,9 @@ impl Vfs {
     pub(crate) fn impose(&self, origin: Origin, vnode: Vnode, attr: Attr) -> AttrReply {
         let attr = self.with_newest_rights(vnode, attr);
         self.errands.give_up_refreshing_below(vnode, u64::MAX);
+        if let Some(pages) = self.pages.of(vnode).filter(|_| attr.size < *self.kernel_sizes(vnode).end()) {
+            pages.truncated_to.set(Some(attr.size).filter(|size| !size.is_multiple_of(PAGE_BYTES)));
+        }
         self.note_shown(vnode, &attr);
         let is_old = self.vnodes.with(vnode, |known| {
             known.is_shrinking |= attr.size < *known.sizes.end() && self.pages.of(vnode).is_some();
