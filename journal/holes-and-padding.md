@@ -62,3 +62,4 @@ The node came back, waited 250 ms for the caller to let go of the inode's lock, 
 
 That is the second cause above again, with a truncation for the writer, and the node's own cuts already had the rule. So the size does not rise while that fill is unanswered. The fill goes first, under the old size, and the rest of its page counts as padding.
 The caller still needs a core within the usual 250 ms after that, or within the 100 ms of padding on a node that runs no errands.
+Without the cure the scenario failed in 3 runs of 6. With it, 8 of 8 passed as root, and 8 of 8 without privilege.
