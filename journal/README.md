@@ -96,7 +96,7 @@ Each entry records a design decision: the problem, the options with their number
 - [kernel-caches.md](kernel-caches.md): The kernel keeps pages, names and attributes under tokens. A model of Linux finds the races.
 - [keeper.md](keeper.md): A small process holds the connection, empties the caches of a silent node, and lets it restart under running programs.
 - [new-mount-in-the-simulator.md](new-mount-in-the-simulator.md): The simulator runs either client, and the new mount's rules under the model of Linux.
-- [new-mount-at-the-peak.md](new-mount-at-the-peak.md): Packs load faster for half the processor time, but saves in small calls are slower.
+- [new-mount-at-the-peak.md](new-mount-at-the-peak.md): A small write waits for a core, not for the node. Lending it priority passes the gate; figures beside MooseFS.
 
 ## History
 - [snapshots.md](snapshots.md): One consistent cut of the whole cluster, each minute.

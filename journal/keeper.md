@@ -45,7 +45,7 @@ Milliseconds for 50 MiB: median and range of five alternate runs, on three nodes
 | Cold read in 8 KiB calls | 254 (243 to 323) | 158 (127 to 169) |
 | Cold read in 1 MiB calls | 120 (71 to 135) | 194 (175 to 212) |
 
-Small writes are a fifth slower, probably because the old mount answered them without the baton. Large cached calls have one more copy, through the kernel's pages.
+Small writes are a fifth slower, and I blamed the baton, wrongly ([new-mount-at-the-peak.md](new-mount-at-the-peak.md)). Large cached calls have one more copy, through the kernel's pages.
 
 ## The sweep
 A drop stops at a locked page. Failing the fills that hold them would give `SIGBUS`. Halving blindly, as one prototype did, needs a thread for each locked page, and a read ahead locks 1,024.

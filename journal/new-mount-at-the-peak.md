@@ -3,6 +3,8 @@
 ## The question
 The new mount may become the default only if its save p99, through a death, is no worse than that of `ea180212`.
 
+It now is, though not by much: see [the result](#the-result). The sections are in the order of the work.
+
 ## The first run
 `scripts/bench-peak --link 1gbit --save-size 5MB --pack-size 200MB --seconds 24 --victim writer`, with 24 nodes on a quiet host of 32 cores.
 The two programs took turns, three times each. Only `ea180212` was optimised as a whole ([build-time.md](build-time.md)). Every byte was right in all six runs.
@@ -114,6 +116,67 @@ Three other things were tried, and are not kept. None was a trade-off.
 | It follows at nice -20, so that the caller stays queued on that core | The caller moved in one call of ten, and the mean rose from 34 to 52 µs. |
 | Slices of 20 ms for all of the nodes' ordinary threads | Save p99 of 211, 223 and 275 ms, against 222, 226 and 236. |
 
+### Writes that come slowly
+At first the reader watched for 400 µs after every write. A program that logged a line each millisecond then cost its node 460 µs a line. The reader now gives up after three misses, as for other requests,
+and such a line costs 130 µs (one run each, in a debug build).
+
+### The result
+The command at the top, through a death. Neither program was optimised as a whole, they took turns, and every byte was right. Save p99, in ms:
+
+| | `ea180212` | New mount |
+|---|---|---|
+| Without the loan | 212, 207, 205 | 234, 246, 265 |
+| With it (`ef4b6c9a`) | 204, 195, 187 | **220**, 174, 159 |
+| As it stands (`093ca68b`): the first run on a new machine | 204 | **215** |
+| The next five | 194, 222, 201, 191, 198 | 182, **234**, 168, 155, 171 |
+
+The median of those five is 171 ms against 198. The new mount loses a machine's first run, in which its nodes use a fifth more processor time. The likely cause is that it fills the page cache, and a virtual
+machine's first touch of a page is slow; that was not shown. It also lost the pair in which the processors waited longest for the host, 31 and 35 s against at most 8.
+
+| In the five runs | `ea180212` | New mount |
+|---|---|---|
+| Save p50 | 94 to 110 ms | **111 to 137 ms** |
+| Save p99 in calls of 4 KiB | 197 to 232 ms | 169 to 243 ms |
+| In calls of 4 to 13 KB | 118 to 144 ms | **145 to 225 ms** |
+| Pack p99 | 3.5 to 6.1 s | 2.6 to 2.9 s |
+| All nodes together | 1,302 to 1,404 MB/s | 1,700 to 1,753 MB/s |
+| Processor time for each GB | 13.2 to 14.0 s | 8.0 to 9.2 s |
+
 ## Cold reads
 One thread receives from the network, and it also finished each fill, so a third of its time went to copying into the kernel's pages. It spent 0.97 s on a gigabyte, which alone allows 1,030 MB/s.
 Replies of 256 KiB or more that have had to wait are now written by the threads that compute parity. In three runs, 8 KiB calls then gave 877, 959 and 1,086 MB/s, and a mapping 937, 951 and 981.
+
+## Beside MooseFS
+`larkfs-lab bench calls` on twelve nodes of `lab/rig` at 10 Gbit/s, at `eacfe22a`. The two took turns, three times. Each figure of larkfs is a median of five rounds, and each of MooseFS is one round.
+The first run of both was on a new machine.
+
+| | larkfs | MooseFS |
+|---|---|---|
+| Cold, 8 KiB calls, MB/s; the target is 1,000 | **962**, 1,036, 1,047 | 344, 702, 680 |
+| Cold, a mapping; the same target | **850, 947, 944** | 314, 596, 614 |
+| Cold, 1 MiB calls | 909, 1,031, 1,056 | 402, 636, 637 |
+| Cold, tiles | 295, 348, 326 | 156, 185, 172 |
+| Warm, 8 KiB calls | 2,168, 2,510, 2,523 | 1,855, 2,852, 2,545 |
+| A save of 50 MB in 4 KiB calls, ms; the target is 250 | **548, 530, 552** | 1,185, 960, 901 |
+| In calls of 4 to 13 KB | 583, 575, 572 | 923, 709, 748 |
+| In calls of 1 MiB | 89, 75, 75 | 238, 169, 188 |
+
+`lab/programs/run` then ran once, on the same cluster as the first of those. MooseFS did not finish in 110 s, and has no figures. Seconds, with the local disk's in brackets:
+
+| | Save | Cold | Warm; the target is 1.2 times the local disk |
+|---|---|---|---|
+| A texture cache of 1 GB | **19.4 (1.1)** | 7.4 (1.7) | 1.79 (1.78) |
+| A USD scene in text | 1.34 (0.73) | 0.52 (0.48) | 0.48 (0.48) |
+| A USD scene of 300 layers | 3.57 (0.17) | 0.172 (0.060) | 0.067 (0.057) |
+| Python's imports | 2.89 (0.29) | 0.441 (0.084) | **0.147 (0.089)** |
+| A Blender scene | 0.144 (0.061) | 0.147 (0.064) | 0.088 (0.072) |
+| An EXR frame | 0.50 (0.12) | 0.176 (0.138) | 0.134 (0.139) |
+| A million deep `stat` calls; the target is 5 | | 3.4 (2.4) | 3.4 (2.5) |
+
+## What is left
+- **A lone save in 4 KiB calls** takes 44 µs a call, which is the price of waking the caller's core. Even on one core, 12,200 calls would take 150 ms. Only a write-back cache can go lower, and that twin
+  ([write-behind.md](write-behind.md)) was not built. Nor can the peak come near 1.5 times wire time without it: it is at 3.1 to 4.7.
+- **Unaligned writes are two requests each,** which is probably why the median save is slower than on the old mount. Direct I/O would join them, but brings back L51 ([writes.md](writes.md)).
+- **A cold mapping** misses its target by 5 to 15%. The reader's own thread allocates, clears and maps each page, and is the likely limit. That was reasoned, not profiled.
+- **Python's imports** send `OPEN`, `IOCTL`, `FLUSH` and `RELEASE` for each of 144 files, and list 19 directories afresh: 740 requests in all. Leaving out a reader's `FLUSH` would leave its locks behind.
+- **Saving the textures** takes 18 times as long as on a local disk, and was not looked into.

@@ -87,7 +87,7 @@ The host had a load of 150 in the first round and 400 in the second, so only the
 | A 4 KiB file, `O_WRONLY` | 3.5 (4.9) | 3.3 (3.8) | 4.3 (5.0) | 4.1 (4.6) |
 | `O_RDWR` | 4.0 (4.4) | 4.9 (5.7) | 4.0 (4.1) | 5.1 (5.4) |
 
-So small writes are slower than on the old mount, and that has not been profiled. The old mount answers them without the node's lock, and an unaligned cached write is two requests.
+So small writes were slower than on the old mount. [new-mount-at-the-peak.md](new-mount-at-the-peak.md) has their profile and cure. An unaligned cached write is still two requests.
 
 **L51 costs speed.** With direct I/O, recent kernels do not advance the position after a write through io_uring, so each overwrites the last. No request shows that, so on those kernels `O_WRONLY` handles are cached too, unless they append.
 They are known by the setting `fs.fuse.max_pages_limit`. That is a stand-in: the source of 6.12 is right and 7.3 is wrong, but the release between them was not found. A test on the node's own mount would be better.
