@@ -26,6 +26,39 @@ The price is that such a program, even a killed one, ends only when its node is 
 
 Each part was left out once. With no wait for the Write token, 10 of 20 `msync`s were missing from the other machine's mapping. With no hiding, 1 of 20 `munmap`s was, and a load on a paused node did not wait.
 
+## Many jobs at once
+At first the anchors had 2,560 threads between them, which is four of a full MiB, and further files' write-backs were simply answered. So 8 of 12 exits did not wait in `many_exit_during_a_pause`, where the old mount let none go.
+Linux's throttling was suspected, but it was only that budget.
+
+| Option | Verdict |
+|---|---|
+| Hide with fewer threads | Nothing in Linux locks several pages that are being written back, and the second drop sticks like the first. |
+| Have Linux send shorter write-backs | Only `max_write` does that, for every write of the mount. Not tried. |
+| Dirty a page past the end, as an anchor of one page | The size must be raised and lowered again, which showed zeroes in the prototypes. Not built. |
+| More threads alone | A mount may have 230 MiB dirty on the test machine, which would take 118,000. |
+| Always keep the anchor, take the shortest, and hide what 9,216 threads can | No exit was early. But after 100 exits, 75 and 73 mappings showed old bytes. With 100 live programs it was 2 and 0, since their anchors are mostly one page. |
+| That, and always limit the mount's dirty pages to 16 MiB (`max_bytes`) | No mapping was old, in one run. Scattered stores were 20 times slower: see below. |
+| **That, with the limit only while over 16 files may have a mapping with no descriptor** | Chosen. No early exit and no old byte, in three runs of each. |
+
+Sixteen anchors always fit. The seventeenth file is known at its `close`, which saves its earlier stores, so the limit is there before its pages are dirty. Programs then wait before they store more, and the anchors fit however many files there are.
+
+| Seconds, three runs in turn on a busy host | 230 MiB may be dirty | 16 MiB |
+|---|---|---|
+| Fill 256 MiB, with a descriptor | 2.31, 2.26, 2.08 | 1.30, 1.61, 1.53 |
+| The same with none | 2.21, 2.00, 2.02 | 2.32, 2.33, 2.37 |
+| 100,000 scattered stores to 48 MiB | 0.50, 0.52, 0.57 | 10.3, 12.9, 10.9 |
+
+That is what a machine with so many such files now pays. Linux gives a machine of 8 GB about the same limit anyway. `write` dirties no page, and is not slowed.
+
+A drop writes one page back at a time, so the keeper now puts its `syncfs` off for up to 50 ms, until the sweep has met a dirty page of each such file. That was not measured by itself.
+
+My first test of the hiding could not fail. It took the end of a looking program for the end of its load, but that exit waits for the anchor too.
+
+**An anchor that was given up too soon.** `an_unmapping_waits_for_a_node_that_is_away` once returned early under load. The keeper takes a drop that sticks for 100 ms for a sign of a truncation, and then answers the anchor. But it was itself starting 512 threads, and answered no
+write-back meanwhile. Another thread now starts them, and the drop must also have stuck through 50 of the keeper's rounds. This cause was found by reading, and not reproduced.
+
+**Stores that change no byte** kept a killed program from ending on a node that was cut off (`stores_in_vain.py`), for a commit of nothing but times. A second into a lapse, such a write-back is answered unless another of that file has unsaved bytes.
+
 ## What failed
 - **Halving a stuck drop had not cured the stale loads.** It went round no waiting fill, so it soon had more than 16 stuck ranges and gave up. It also began while fills were still being served. Both were mended at once, so which of them mattered is not known.
   Since then no load has been old. The programs in that test are slow, though: 2 to 12 truncations in a run, because most recalls wait 250 ms for an inode's lock that the kernel's own drop holds.
@@ -73,8 +106,9 @@ A stopping node leaves new changes to its successor, unread. That had two faults
 Afterwards the checker found nothing wrong in 24 stops and 121,000 calls. A call elsewhere still waited 4 s once, probably for a pause that a write in the spool kept from beginning.
 
 ## What is left
-- **Anchors have 2,560 threads between them,** which is enough for four of a full megabyte. Further files' write-backs are answered, and their exits do not wait (L12): 8 of 12 in `many_exit_during_a_pause`, which the old mount passed.
-  Holding them unhidden would trade that for stale mappings. A write-back of one page would do as an anchor, but an exit sends long ones. An anchor that a truncation is waiting for is answered too.
+- **An anchor that a truncation is waiting for is answered,** and that file's exits then do not wait (L12).
+- **An anchor stays in sight if there is no thread for it** (W2): beyond some 4,000 files with unsaved stores, if `/sys` cannot be written, or if many programs overshoot the limit at once, which Linux checks only every few dozen pages. No test has shown that.
+- **Hiding shows as load.** Each of its threads counts, up to 12,288, until the node is back.
 - **A mapping can be old for a moment after another machine's `munmap`, `exit` or truncation,** if both have stored to that page and over 32 pages are waiting. `sendfile` takes no lock, and so can read a hidden page (W2).
 - **A store that is waiting for a hidden page has its lock.** It gets the old page for an instant when the write-back is answered. This is reasoned, not seen.
 - **L13 gives `EIO` only if** the drop was the node's, of the whole file, the pages were among those 16 MiB, and the input has landed by the `fsync` or within 5 s. It is silent at a lapse, and after a resize or an `O_WRONLY` write on the same machine. By the code, Linux's own drop can still come late

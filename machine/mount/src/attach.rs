@@ -55,11 +55,14 @@ pub fn attach(dir: &Path, source: &Path) -> Result<Connection, MountError> {
     let features = negotiate(&device).inspect_err(|_| drop(detach(dir)))?;
     let number = table::at(dir)?.next().map_or(0, |mount| mount.device);
     // The answer to `INIT` can only lower it.
-    let setting = format!("/sys/class/bdi/{}:{}/read_ahead_kb", major(number), minor(number));
-    if let Err(error) = fs::write(setting, READ_AHEAD_KIB.to_string()) {
+    if let Err(error) = fs::write(device_setting(number, "read_ahead_kb"), READ_AHEAD_KIB.to_string()) {
         tracing::warn!(%error, "cannot set the mount's read_ahead_kb in /sys, so first reads will be slow");
     }
     Ok(Connection::new(device, number, features)?)
+}
+
+pub(crate) fn device_setting(number: u64, name: &str) -> String {
+    format!("/sys/class/bdi/{}:{}/{name}", major(number), minor(number))
 }
 
 /// Mounts a file system whose connection has ended, so that every call there fails.

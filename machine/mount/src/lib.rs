@@ -8,12 +8,13 @@
 //! | `calls`, `errno` | Each kind of request, as a call of the rules. |
 //! | `patience` | When a waiting request is given up. |
 //! | `linux` | The system calls by which the rules change the kernel's caches. |
-//! | `keeper`, `link` | The process that acts for a silent or dead node, and the node's side of it. |
+//! | `keeper`, `link`, `dirty_limit` | The process that acts for a silent or dead node, and the node's side of it. |
 //! | `connection`, `shared` | What those two share, and pass on to their successors. |
 
 mod attach;
 mod calls;
 mod connection;
+mod dirty_limit;
 mod errno;
 mod error;
 mod keeper;

@@ -16,6 +16,7 @@ use rustix::event::{PollFd, PollFlags, Timespec, poll};
 use rustix::net::{self, AddressFamily, SocketAddrUnix, SocketFlags, SocketType};
 
 use crate::connection::Connection;
+use crate::dirty_limit::DirtyLimit;
 use crate::shared::NoteTable;
 
 // With it, systemd runs the keeper outside the node's service, and starts it again if it is killed with the node. It also
@@ -108,6 +109,7 @@ pub(crate) fn hangs_up_within(link: &OwnedFd, time: Duration) -> bool {
 pub(crate) struct Link {
     connection: Arc<Connection>,
     empty_cells: RefCell<Vec<NoteId>>,
+    dirty_limit: RefCell<DirtyLimit>,
     allows_timeouts: bool,
     memory_bytes: u64,
 }
@@ -126,7 +128,8 @@ impl Link {
             connection.shared.notes.cells().filter(|(_, note)| note.is_none()).map(|(id, _)| id).collect();
         let system = rustix::system::sysinfo();
         let memory_bytes = system.totalram * u64::from(system.mem_unit);
-        Link { connection, memory_bytes, empty_cells: RefCell::new(empty), allows_timeouts }
+        let dirty_limit = RefCell::new(DirtyLimit::new(connection.shared.device_number.load(SeqCst)));
+        Link { connection, dirty_limit, memory_bytes, empty_cells: RefCell::new(empty), allows_timeouts }
     }
 
     pub fn is_keepers(&self, thread: u32) -> bool {
@@ -173,11 +176,17 @@ impl Keeper for Link {
             return None;
         }
         let notes = &self.connection.shared.notes;
-        self.empty_cells.borrow_mut().pop().or_else(|| notes.add_cell()).inspect(|&id| notes.write(id, note))
+        let id = self.empty_cells.borrow_mut().pop().or_else(|| notes.add_cell())?;
+        notes.write(id, note);
+        if let Note::Lingering(_) = note {
+            self.dirty_limit.borrow_mut().add_lingering(id);
+        }
+        Some(id)
     }
 
     fn erase(&self, note: NoteId) {
         self.connection.shared.notes.erase(note);
+        self.dirty_limit.borrow_mut().remove(note);
         self.empty_cells.borrow_mut().push(note);
     }
 

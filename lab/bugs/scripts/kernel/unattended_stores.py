@@ -351,6 +351,47 @@ def many_exit_during_a_pause(cluster, a, b, c):
     return len(ended), f"{len(ended)} of {len(names)} programs ended with their stores unsaved"
 
 
+def many_look_during_a_pause(cluster, a, b, c, count=100, has_exited=False):
+    """So many files each have a MiB of stores, and another machine saves in them all. No mapping may then show the old byte.
+
+    A program may end only if Linux has had its stores saved before the pause, as it does when many pages are dirty.
+    """
+    def fill(name):
+        only_mapped(a + name, MIB).store(0, b"s" * MIB)
+        yield
+        os.read(hear_end, 1)
+
+    def look(name):
+        map = Map(os.open(a + name, os.O_RDONLY), MIB, mmap.PROT_READ)
+        map.load(0, MIB)
+        yield
+        os.read(hear_look, 1), os.write(report, map.load(place(name), 1))
+
+    def place(name):
+        return int(name) * 17 * PAGE % MIB
+    names, (hear_end, end), (hear_look, tell) = list(map(str, range(count))), os.pipe(), os.pipe()
+    seen, report = os.pipe()
+    [save(b + name, b"\0", MIB) for name in names]
+    children = together(*map(look, names)) + together(*map(fill, names))
+    cluster.signal(0, signal.SIGSTOP), os.write(end, b"." * count * has_exited)
+    common.each(lambda name: save(b + name, b"n", place(name)), names)
+    os.write(tell, b"." * count), os.write(end, b"." * count), time.sleep(2)
+    ended = [child for child in children if os.waitpid(child, os.WNOHANG)[0]]
+    old = os.write(report, b".") and os.read(seen, count + 1).count(b"s")
+    unsaved = [child for name, child in zip(names, children[count:]) if b"\0" in contents(c + name, 0, MIB)]
+    cluster.signal(0, signal.SIGCONT), [os.waitpid(child, 0) for child in children if child not in ended]
+    early = len(set(ended) & set(unsaved))
+    return old or early, f"{old} of {count} mappings showed old bytes, and {early} of {len(unsaved)} programs with unsaved stores ended"
+
+
+def many_look_after_exits(cluster, a, b, c):
+    return many_look_during_a_pause(cluster, a, b, c, 16, True)
+
+
+def a_hundred_look_after_exits(cluster, a, b, c):
+    return many_look_during_a_pause(cluster, a, b, c, 100, True)
+
+
 def passed_descriptor(_, a, b, c):
     """The holder of a lock stores through a descriptor that a stranger has opened and sent to it."""
     def give():
@@ -391,5 +432,6 @@ def counter_of_short_jobs(_, a, b, c):
 main([exits_side_by_side, saves_side_by_side, unmappings_side_by_side, exits_just_after_a_drop, exits_as_its_manager_changes, exits_after_storing_through_a_drop,
       saves_beside_endless_stores, exits_as_its_lease_lapses, exits_while_saves_stand_still, crossed_files, killed_during_a_pause, killed_with_only_a_mapping, killed_with_many_pages,
       killed_with_many_pages_and_its_descriptor, killed_with_many_files, killed_worker, exits_during_a_pause,
-      exits_with_many_pages, many_exit_during_a_pause, killed_beside_a_live_mapper, worker_outlives_its_killed_parent, passed_descriptor,
+      exits_with_many_pages, many_exit_during_a_pause, many_look_during_a_pause, many_look_after_exits,
+      a_hundred_look_after_exits, killed_beside_a_live_mapper, worker_outlives_its_killed_parent, passed_descriptor,
       live_stores_beside_a_killed_program, live_stores_beside_one_that_exits, counter_of_short_jobs])

@@ -57,7 +57,7 @@ impl StandIn<'_> {
                 .spool_orphans(|holder| matches!(holder, Holder::Keeper(process) if is_gone(process)));
             self.connection.nodes_bell.ring();
         }
-        let mut waiting_bytes = BTreeMap::new();
+        let (mut waiting_bytes, mut write_backs) = (BTreeMap::new(), Vec::new());
         let mut exceeds_share = |request: &Request| {
             let bytes = waiting_bytes.entry(request.header.uid).or_insert(0);
             *bytes += request.header.len as usize;
@@ -66,10 +66,7 @@ impl StandIn<'_> {
         for slot in shared.slots.in_use().filter(|slot| !slot.is_answered()) {
             let Some(request) = slot.request() else { continue };
             if request.is_write_back() {
-                self.answer_write_back(slot, &request, sweep);
-                if std::mem::replace(&mut self.dirty_lapse, shared.lapses.load(SeqCst)) != self.dirty_lapse {
-                    write_pages(shared);
-                }
+                write_backs.push((slot, request));
             } else if shared.is_keepers(request.header.pid) {
                 self.answer_own(slot, &request);
             } else if slot.holder() != Holder::Spool {
@@ -82,6 +79,15 @@ impl StandIn<'_> {
             {
                 self.refuse(slot, &request, Errno::INTR);
             }
+        }
+        // A file's first becomes its anchor.
+        write_backs.sort_by_key(|(_, request)| request.header.len);
+        write_backs.iter().for_each(|(slot, request)| self.answer_write_back(slot, request, sweep));
+        if !write_backs.is_empty()
+            && !sweep.seeks_anchors()
+            && std::mem::replace(&mut self.dirty_lapse, shared.lapses.load(SeqCst)) != self.dirty_lapse
+        {
+            write_pages(shared);
         }
         can_collect
     }

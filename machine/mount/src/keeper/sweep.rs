@@ -8,7 +8,7 @@
 //!
 //! An exit waits for nothing but write-backs. So if a file may have a mapping with no descriptor, one of those, its **anchor**,
 //! is left to the node. Its pages cannot be dropped, and are hidden instead. A drop locks such a page and waits. A second one
-//! unmaps it, and nobody can map it again.
+//! unmaps it, and nobody can map it again. That takes two threads a page, so the anchor is the shortest that can be had.
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::ops::Range;
@@ -19,6 +19,7 @@ use std::time::{Duration, Instant};
 
 use larkfs_vfs::Vnode;
 
+use crate::dirty_limit::HIDDEN_BYTES_MAX;
 use crate::linux::caches::drop_pages;
 use crate::shared::{Slot, Slots};
 use crate::wire::abi::{self, ReadIn, WriteIn, op};
@@ -33,9 +34,14 @@ const QUICK: Duration = Duration::from_micros(100);
 const STUCK_AFTER: Duration = Duration::from_millis(20);
 const HALVING_INTERVAL: Duration = Duration::from_millis(2);
 const TRUNCATION_IN_THE_WAY_AFTER: Duration = Duration::from_millis(100);
+/// If the keeper has been short of a core, a drop may only be waiting for it to answer a write-back.
+const TRUNCATION_IN_THE_WAY_AFTER_LOOKS: u32 = 50;
 const STUCK_THREADS_MAX: usize = 256;
-/// An anchor needs two for each of its pages. One that would need more is answered like any other write-back.
-const THREADS_MAX: usize = 2560;
+/// Beyond this an anchor would stay in sight, which [`crate::dirty_limit`] prevents. Each thread takes four of the 65,530 mappings that Linux allows a process.
+const HIDING_THREADS_MAX: usize = 12 * 1024;
+/// Long anchors leave the rest to those of one page. Programs can overshoot the limit a little.
+const HIDING_THREADS_FOR_LONG_MAX: usize = 2 * HIDDEN_BYTES_MAX / 4096 * 5 / 4;
+const SEEKING_TIME_MAX: Duration = Duration::from_millis(50);
 
 #[derive(Clone)]
 struct Piece {
@@ -50,6 +56,7 @@ struct Running {
     piece: Piece,
     began: Instant,
     halve_at: Instant,
+    looks: u32,
 }
 
 #[derive(Default)]
@@ -59,6 +66,8 @@ struct Work {
     running: BTreeMap<u64, Running>,
     last_number: u64,
     threads_starting: usize,
+    hiding_threads: usize,
+    anchors_being_hidden: usize,
 }
 
 pub(super) struct Sweep {
@@ -68,13 +77,13 @@ pub(super) struct Sweep {
     avoided: BTreeSet<u64>,
     lingering: BTreeSet<Vnode>,
     anchors: BTreeMap<Vnode, u64>,
-    hidden_at: Instant,
+    began: Instant,
 }
 
 impl Sweep {
     pub fn new(device: Device) -> Sweep {
         let (work, avoided, lingering, anchors) = Default::default();
-        Sweep { device, work, avoided, lingering, anchors, hidden_at: Instant::now() }
+        Sweep { device, work, avoided, lingering, anchors, began: Instant::now() }
     }
 
     /// Takes the place of any earlier one.
@@ -86,7 +95,7 @@ impl Sweep {
         work.running.clear();
         self.avoided.clear();
         self.anchors.retain(|_, &mut unique| self.device.is_pending(unique));
-        self.lingering = lingering;
+        (self.lingering, self.began) = (lingering, Instant::now());
     }
 
     /// Whether a pending write-back is its file's anchor. A truncation would wait for that, and hold back all the others.
@@ -94,14 +103,11 @@ impl Sweep {
         let (vnode, unique, page) = (request.vnode(), request.header.unique, page_bytes());
         let Some(WriteIn { offset, size, .. }) = request.peek() else { return false };
         let bytes = offset..(offset + u64::from(size)).next_multiple_of(page);
-        let pages = bytes.clone().step_by(page as usize).map(|start| start..start + page);
         if self.lingering.contains(&vnode)
             && !self.anchors.get(&vnode).is_some_and(|&it| self.device.is_pending(it))
-            && Arc::strong_count(&self.work) + 2 * pages.clone().count() <= THREADS_MAX
-            && pages.into_iter().all(|page| self.hide(vnode, page))
         {
             self.anchors.insert(vnode, unique);
-            self.hidden_at = Instant::now() + 2 * STUCK_AFTER;
+            self.hide(vnode, bytes.clone());
         }
         let is_anchor = self.anchors.get(&vnode) == Some(&unique);
         if is_anchor && self.avoided.insert(unique) {
@@ -110,23 +116,47 @@ impl Sweep {
         is_anchor && !self.may_await_truncation(vnode)
     }
 
-    fn hide(&self, vnode: Vnode, page: Range<u64>) -> bool {
-        [Duration::ZERO, STUCK_AFTER].into_iter().all(|delay| {
-            let page = page.clone();
-            self.spawn(move |device, _| {
-                thread::sleep(delay);
-                drop_pages(device.0.as_fd(), vnode, page)
-            })
-        })
+    /// Whether a drop may soon give a file its anchor. A drop writes one page back at a time.
+    pub fn seeks_anchors(&self) -> bool {
+        let lacks_one =
+            |it: &Piece| self.lingering.contains(&it.vnode) && !self.anchors.contains_key(&it.vnode);
+        let work = lock(&self.work);
+        self.began.elapsed() < SEEKING_TIME_MAX
+            && work.queued.values().chain(work.running.values().map(|it| &it.piece)).any(lacks_one)
+    }
+
+    fn hide(&self, vnode: Vnode, bytes: Range<u64>) {
+        let pages = bytes.step_by(page_bytes() as usize).map(|start| start..start + page_bytes());
+        let (count, mut work) = (pages.clone().count(), lock(&self.work));
+        let threads = 2 * count + 1;
+        let limit = if count == 1 { HIDING_THREADS_MAX } else { HIDING_THREADS_FOR_LONG_MAX };
+        let job = move |device: &Device, work: &Mutex<Work>| {
+            thread::scope(|scope| {
+                for _ in 0..2 {
+                    for page in pages.clone() {
+                        let job = move || drop_pages(device.0.as_fd(), vnode, page);
+                        let _or_it_stays_in_sight = new_thread().spawn_scoped(scope, job);
+                    }
+                    thread::sleep(STUCK_AFTER);
+                }
+                lock(work).anchors_being_hidden -= 1;
+            });
+            lock(work).hiding_threads -= threads;
+        };
+        if work.hiding_threads + threads <= limit && self.spawn(job) {
+            work.hiding_threads += threads;
+            work.anchors_being_hidden += 1;
+        }
     }
 
     /// Returns whether it has ended.
     pub fn advance(&mut self, slots: &Slots) -> bool {
         if lock(&self.work).is_done() {
-            return Instant::now() >= self.hidden_at;
+            return lock(&self.work).anchors_being_hidden == 0;
         }
         slots.in_use().filter(|slot| !slot.is_answered()).for_each(|slot| self.go_round(slot));
         let (mut work, now) = (lock(&self.work), Instant::now());
+        work.running.values_mut().for_each(|it| it.looks = it.looks.saturating_add(1));
         let stuck = work.running.values().filter(|it| now - it.began >= STUCK_AFTER).count();
         if stuck < STUCK_THREADS_MAX {
             work.halve_stuck(now);
@@ -140,8 +170,11 @@ impl Sweep {
 
     /// The kernel writes no page back while a truncation waits.
     pub fn may_await_truncation(&self, vnode: Vnode) -> bool {
-        let is_stuck =
-            |it: &Running| it.piece.vnode == vnode && it.began.elapsed() >= TRUNCATION_IN_THE_WAY_AFTER;
+        let is_stuck = |it: &Running| {
+            it.piece.vnode == vnode
+                && it.looks >= TRUNCATION_IN_THE_WAY_AFTER_LOOKS
+                && it.began.elapsed() >= TRUNCATION_IN_THE_WAY_AFTER
+        };
         lock(&self.work).running.values().any(is_stuck)
     }
 
@@ -172,12 +205,12 @@ impl Sweep {
 
     fn spawn(&self, job: impl FnOnce(&Device, &Mutex<Work>) + Send + 'static) -> bool {
         let (device, work) = (self.device.clone(), self.work.clone());
-        thread::Builder::new()
-            .name("sweep".into())
-            .stack_size(STACK_BYTES)
-            .spawn(move || job(&device, &work))
-            .is_ok()
+        new_thread().spawn(move || job(&device, &work)).is_ok()
     }
+}
+
+fn new_thread() -> thread::Builder {
+    thread::Builder::new().name("sweep".into()).stack_size(STACK_BYTES)
 }
 
 fn drop_pieces(device: &Device, shared: &Mutex<Work>) {
@@ -187,7 +220,7 @@ fn drop_pieces(device: &Device, shared: &Mutex<Work>) {
         work.last_number += 1;
         let (number, vnode, step, began) =
             (work.last_number, piece.vnode, piece.first_step(), Instant::now());
-        work.running.insert(number, Running { piece, began, halve_at: began + STUCK_AFTER });
+        work.running.insert(number, Running { piece, began, halve_at: began + STUCK_AFTER, looks: 0 });
         drop(work);
         drop_pages(device.0.as_fd(), vnode, step);
         let is_quick = began.elapsed() < QUICK;

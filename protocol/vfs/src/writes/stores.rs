@@ -13,7 +13,7 @@ use std::pin::pin;
 use std::rc::Rc;
 use std::time::Duration;
 
-use futures::future::select;
+use futures::future::{pending, select};
 use larkfs_base::{Bytes, Ino};
 use larkfs_fs::{Attr, Handle, WriteMode};
 use larkfs_host::Signal;
@@ -21,6 +21,7 @@ use larkfs_host::Signal;
 use super::Turns;
 use crate::error::Result;
 use crate::ids::{Fh, Vnode};
+use crate::lapses::MARGIN;
 use crate::notes::{Note, Noted};
 use crate::pages::{FilePages, PAGE_BYTES, WHOLE_FILE};
 use crate::vfs::Vfs;
@@ -53,12 +54,15 @@ pub(crate) struct Stores {
     lingering: RefCell<Option<Noted>>,
     /// The count of lapses when the keeper was last known to have answered no write-back that is unsaved.
     saved_at_lapse: Cell<Option<u64>>,
+    /// The number of the last write-back that has changed a byte.
+    last_change: Cell<u64>,
     /// By their numbers.
     unanswered: RefCell<BTreeMap<u64, Range<u64>>>,
     /// How many write-backs have come this far.
     arrived: Cell<u64>,
     taken: Cell<u64>,
     saved: Cell<u64>,
+    durable: Cell<u64>,
     answered: Cell<u64>,
     taking: Turns,
     saving: Turns,
@@ -183,7 +187,9 @@ impl Vfs {
             stores.count(&stores.taken);
             drop(turn);
             if must_save {
-                vfs.save_stores(&file, number).await;
+                let (saver, saved) = (vfs.clone(), file.clone());
+                let saved = vfs.detach(async move { saver.save_stores(&saved, number).await });
+                select(pin!(saved), pin!(vfs.until_only_times_wait(stores))).await;
             }
         })
         .await;
@@ -201,11 +207,23 @@ impl Vfs {
             stores.taken().await;
             stores.saved.set(stores.taken.get());
             let _its_handles_report_that = self.client.save(pages.vnode().ino()).await;
+            stores.durable.set(stores.saved.get());
             if lapses().is_none() || lapses() != stores.saved_at_lapse.get() {
                 stores.saved_at_lapse.set(lapses());
                 self.kernel.catch_up().await;
                 wanted = stores.arrived.get();
             }
+        }
+    }
+
+    /// Stores that change no byte only give the file new times, for which no exit waits out a lapse.
+    async fn until_only_times_wait(&self, stores: &Stores) {
+        self.until_lapse().await;
+        // The keeper is bringing the other dirty pages in.
+        self.host.sleep(2 * MARGIN).await;
+        self.kernel.catch_up().await;
+        if stores.are_waiting() || stores.last_change.get() > stores.durable.get() {
+            pending().await
         }
     }
 
@@ -240,6 +258,9 @@ impl Vfs {
                 bytes[within.clone()].copy_from_slice(&new[within]);
             }
             old = Some(Bytes::from(bytes));
+        }
+        if old.as_ref() != Some(&new) {
+            pages.writing.stores.last_change.set(pages.writing.stores.taken.get() + 1);
         }
         // The kernel does not say who has stored. It may have been a program whose handle has failed.
         pages.writing.stores.mappers.borrow().keys().try_for_each(|it| self.client.check(it.handle()))?;
