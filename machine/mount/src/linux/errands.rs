@@ -7,6 +7,7 @@
 
 use std::collections::{BTreeMap, VecDeque};
 use std::os::fd::{AsRawFd, BorrowedFd, IntoRawFd, OwnedFd, RawFd};
+use std::sync::atomic::{AtomicU32, Ordering};
 use std::sync::{Arc, Condvar, Mutex, MutexGuard, OnceLock, PoisonError, mpsc};
 use std::time::Duration;
 use std::{io, mem, ptr, thread};
@@ -18,6 +19,7 @@ use larkfs_vfs::{ErrandId, Finished};
 use rustix::fs::{Mode, OFlags};
 use rustix::io::Errno;
 use rustix::process::{Pid, Signal, WaitId, WaitIdOptions, kill_process, waitid};
+use rustix::thread::futex;
 
 use super::callers::this_thread;
 use super::prober;
@@ -200,18 +202,24 @@ fn run_in_own_process(mut begin: &dyn Fn()) -> io::Result<()> {
         }
     }
     let mut stack = vec![0u128; STACK_BYTES / size_of::<u128>()];
-    let flags = libc::CLONE_VM | libc::CLONE_VFORK | libc::SIGCHLD;
+    // `CLONE_VFORK` would wait too, but in a state that adds one to the machine's load average.
+    let (flags, is_running) =
+        (libc::CLONE_VM | libc::CLONE_CHILD_CLEARTID | libc::SIGCHLD, AtomicU32::new(1));
     // SAFETY: the set of signals is ours. As in `posix_spawn`, the child has a stack of its own, and borrows the thread-local
-    // storage of this thread, which the kernel suspends meanwhile.
+    // storage of this thread, which makes only raw system calls until the child has ended.
     unsafe {
         let mut signals = mem::zeroed();
         libc::sigfillset(&mut signals);
         libc::pthread_sigmask(libc::SIG_BLOCK, &signals, ptr::null_mut());
-        match libc::clone(run, stack.as_mut_ptr_range().end.cast(), flags, (&raw mut begin).cast()) {
-            -1 => Err(io::Error::last_os_error()),
-            _ => Ok(()),
+        let (top, none) = (stack.as_mut_ptr_range().end.cast(), ptr::null_mut::<libc::c_void>());
+        if libc::clone(run, top, flags, (&raw mut begin).cast(), none, none, is_running.as_ptr()) == -1 {
+            return Err(io::Error::last_os_error());
         }
     }
+    while is_running.load(Ordering::SeqCst) != 0 {
+        let _or_it_has_ended = futex::wait(&is_running, futex::Flags::empty(), 1, None);
+    }
+    Ok(())
 }
 
 /// Has this process killed when the node ends, and leaves it only the descriptors that are `kept`.
