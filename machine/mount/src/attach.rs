@@ -16,6 +16,7 @@ use rustix::net::{RecvAncillaryBuffer, RecvAncillaryMessage, RecvFlags};
 use rustix::process::geteuid;
 
 use crate::connection::Connection;
+use crate::keeper::Group;
 use crate::wire::abi::{self, InitIn, InitOut, feature};
 use crate::wire::{Device, Reply, Request, WRITE_BYTES_MAX};
 use crate::{MountError, table};
@@ -48,7 +49,7 @@ pub fn open_device() -> io::Result<OwnedFd> {
 }
 
 /// `source` is shown in the mount table.
-pub fn attach(dir: &Path, source: &Path) -> Result<Connection, MountError> {
+pub fn attach(dir: &Path, source: &Path, group: Option<Group>) -> Result<Connection, MountError> {
     let device =
         if geteuid().is_root() { mount(dir, source, "fuse.larkfs") } else { mount_by_helper(dir, source) };
     let device = Device(Arc::new(device.map_err(|error| MountError::Refused(dir.into(), error))?));
@@ -58,7 +59,7 @@ pub fn attach(dir: &Path, source: &Path) -> Result<Connection, MountError> {
     if let Err(error) = fs::write(device_setting(number, "read_ahead_kb"), READ_AHEAD_KIB.to_string()) {
         tracing::warn!(%error, "cannot set the mount's read_ahead_kb in /sys, so first reads will be slow");
     }
-    Ok(Connection::new(device, number, features)?)
+    Ok(Connection::new(device, number, features, group)?)
 }
 
 pub(crate) fn device_setting(number: u64, name: &str) -> String {

@@ -41,7 +41,12 @@ pub(crate) struct Connection {
 }
 
 impl Connection {
-    pub fn new(device: Device, device_number: u64, features: u64) -> io::Result<Connection> {
+    pub fn new(
+        device: Device,
+        device_number: u64,
+        features: u64,
+        group: Option<Group>,
+    ) -> io::Result<Connection> {
         let (memory, name) = (Shared::create()?, format!("larkfs-keeper-{:016x}", fastrand::u64(..)));
         let (shared, listener) =
             (Shared::map(&memory)?, UnixListener::bind_addr(&SocketAddr::from_abstract_name(name)?)?);
@@ -50,8 +55,6 @@ impl Connection {
         shared.device_number.store(device_number, SeqCst);
         shared.nodes.store(1, SeqCst);
         shared.lapses.store(1, SeqCst);
-        let complain = |error: &io::Error| tracing::warn!(%error, "without fanotify, `sendfile` can stop at a file's old end while this node is away");
-        let group = Group::new().inspect_err(complain).ok();
         let bell = || eventfd(0, EventfdFlags::CLOEXEC | EventfdFlags::NONBLOCK).map(Bell);
         Ok(Connection {
             device,

@@ -24,8 +24,10 @@ use rustix::mount::{OpenTreeFlags, open_tree};
 use crate::attach::{attach, detach};
 use crate::calls::Calls;
 use crate::connection::Connection;
+use crate::keeper::Group;
 use crate::link::{Link, keep_keeper};
 use crate::linux::Linux;
+use crate::needs::require_group;
 use crate::server::Server;
 use crate::shared::{Holder, NEVER, Slot};
 use crate::wire::Request;
@@ -70,13 +72,20 @@ pub struct Logic {
 impl Mount {
     /// Takes over the mount that an earlier process has left on `dir`, or makes one. Unless that process has just crashed,
     /// calls fail if they have not been served `wait` from now.
-    pub fn open(dir: &Path, data: &Path, is_member: bool, wait: Duration) -> Result<Mount, MountError> {
+    pub fn open(
+        dir: &Path,
+        data: &Path,
+        is_member: bool,
+        wait: Duration,
+        takes_risk: bool,
+    ) -> Result<Mount, MountError> {
         let dir = mount_point::resolve(dir, data)?;
         let (connection, link) = match take_over(&dir, data) {
             Some((connection, link)) => (Arc::new(connection), Some(link)),
             None => {
+                let group = require_group(Group::new(), takes_risk)?;
                 mount_point::clear(&dir, data)?;
-                (Arc::new(attach(&dir, data)?), None)
+                (Arc::new(attach(&dir, data, group)?), None)
             }
         };
         let shared = connection.shared;

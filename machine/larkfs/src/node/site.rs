@@ -86,7 +86,13 @@ impl Site {
             tracing::warn!(%error, "cannot note the data disk beside the configuration file: list it in /etc/fstab");
         }
         let mount = || {
-            larkfs_mount::Mount::open(&options.mount, disk.path(), home::has_joined(&disk), options.boot_wait)
+            larkfs_mount::Mount::open(
+                &options.mount,
+                disk.path(),
+                home::has_joined(&disk),
+                options.boot_wait,
+                options.risk_wrong_answers,
+            )
         };
         let new_mount = options.new_mount.then(mount).transpose()?;
         Ok(Site { new_mount, disk, network, threads, address, address_watch, http, listener, config })
