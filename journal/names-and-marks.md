@@ -32,6 +32,9 @@ The stress gave `ESTALE` from a plain `rename` in about one round of five, just 
 A restarted node does not know where the kernel has its directories, so it took each one on a `rename`'s path for moved, and gave a double. The kernel then dropped the true one, and `getcwd` there gave `ENOENT`, which a scenario now shows.
 That the `ESTALE` has the same cause is inferred. Such a directory is now followed first, which mostly just confirms its place.
 
+In 41 further rounds that error came only once, from a directory's own move after a restart. By the source, a restarted node could give out the number of a double that the kernel still had under another parent,
+and the kernel cannot move that inside a `rename`. Such numbers are now passed over. No test shows this, so it is not known to be the cause.
+
 ## A listing outlives its node
 An offset stands for a name, in a table that died with the process, so the next `readdir` gave `EINVAL`.
 

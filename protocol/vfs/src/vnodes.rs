@@ -205,7 +205,9 @@ impl Vnodes {
                 let mut free = (0..=Vnode::ALIAS_MAX)
                     .map(|it| Vnode::new(attr.ino, it))
                     .filter(|it| !all.contains_key(it));
-                let vnode = if role == Role::Current { free.next() } else { free.next_back() }?;
+                // The kernel may still have a double from an earlier process, and could not move that inside a `rename`.
+                let is_unknown = |&it: &Vnode| self.is_complete.get() || !self.kernel.expire(it);
+                let vnode = if role == Role::Current { free.next() } else { free.rfind(is_unknown) }?;
                 all.insert(vnode, Known::fresh(role, attr));
                 vnode
             }
