@@ -4,7 +4,7 @@ use std::any::Any;
 
 use futures::future::{self, FutureExt, LocalBoxFuture};
 use larkfs_base::{Ino, ShardId};
-use larkfs_meta::{Name, Token};
+use larkfs_meta::{Name, Token, WriteMode};
 
 use crate::Note;
 
@@ -34,6 +34,11 @@ pub trait Kernel {
     /// done from when this ends until its result is dropped.
     fn pause_writes(&self, _ino: Ino) -> LocalBoxFuture<'static, Box<dyn Any>> {
         future::ready(Box::new(()) as Box<dyn Any>).boxed_local()
+    }
+
+    /// Another node's truncation is recalling this writer's token, which has gone by the time that the result is dropped.
+    fn outlast_truncation(&self, _ino: Ino, _mode: WriteMode) -> Box<dyn Any> {
+        Box::new(())
     }
 
     /// Makes the kernel read an open file at least this far. It may wait as dropping pages does.

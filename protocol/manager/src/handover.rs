@@ -39,6 +39,7 @@ impl Manager {
         ino: Ino,
         writer: LeaseId,
         mode: WriteMode,
+        is_truncation: bool,
     ) -> Result<Visit<'_>, Redirect> {
         self.enrol(writer).await?;
         self.unblocked.wait_until(|| self.roll_called.get()).await;
@@ -49,7 +50,7 @@ impl Manager {
             while let rivals = self.rivals(ino, writer, mode)
                 && !rivals.is_empty()
             {
-                self.recall(rivals).await;
+                self.send_recalls(rivals, None, is_truncation).await;
             }
             self.strike_off_absentees().await?;
             if self.end_of_sweeps(ino).await.is_none() {
@@ -74,7 +75,7 @@ impl Manager {
             return Ok(turn);
         }
         drop(turn);
-        self.make_way_for_writer(ino, creator, mode).await
+        self.make_way_for_writer(ino, creator, mode, false).await
     }
 
     fn rivals(&self, ino: Ino, asker: LeaseId, mode: WriteMode) -> Holders {
@@ -108,9 +109,12 @@ impl Manager {
         {
             return Ok(None);
         }
+        let make_way = |mode| {
+            self.make_way_for_writer(ino, submit.lease, mode, matches!(change, Change::SetAttr { .. }))
+        };
         match handover {
-            Handover::Take(mode) => self.make_way_for_writer(ino, submit.lease, mode).await.map(Some),
-            Handover::Borrow => self.make_way_for_writer(ino, submit.lease, WriteMode::Write).await.map(Some),
+            Handover::Take(mode) => make_way(mode).await.map(Some),
+            Handover::Borrow => make_way(WriteMode::Write).await.map(Some),
             Handover::Part => {
                 self.unblocked.wait_until(|| self.roll_called.get()).await;
                 let visit = self.write_tokens.visit(ino, Some(submit.lease));
@@ -158,7 +162,7 @@ impl Manager {
         lease: LeaseId,
         mode: WriteMode,
     ) -> Result<(Visit<'_>, Vec<Token>), Redirect> {
-        let turn = self.make_way_for_writer(ino, lease, mode).await?;
+        let turn = self.make_way_for_writer(ino, lease, mode, false).await?;
         let is_anew = self.tip(|state| state.attr(ino).is_ok_and(|attr| attr.size == 0)).await;
         Ok((turn, self.grant_if_marked(ino, lease, None, Grant { mode, is_anew }).await))
     }

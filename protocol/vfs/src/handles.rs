@@ -49,6 +49,11 @@ impl Handles {
             .any(|(open, _)| open.vnode == vnode && open.flags.access == AccessMode::ReadOnly)
     }
 
+    pub fn any_writer(&self, vnode: Vnode) -> Option<Fh> {
+        let writes = |open: &&OpenHandle| open.vnode == vnode && open.flags.access != AccessMode::ReadOnly;
+        self.open.borrow().values().map(|(open, _)| open).find(writes).map(|open| open.fh)
+    }
+
     pub fn remove(&self, fh: Fh) {
         let Some((open, _)) = self.open.borrow_mut().remove(&fh) else { return };
         if open.is_directory { self.client.releasedir(fh.handle()) } else { self.client.release(fh.handle()) }

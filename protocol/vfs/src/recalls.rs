@@ -12,7 +12,7 @@ use std::time::Duration;
 use futures::FutureExt;
 use futures::future::{LocalBoxFuture, join_all};
 use larkfs_base::{Ino, ShardId};
-use larkfs_fs::{Forgetting, Name};
+use larkfs_fs::{Forgetting, Name, WriteMode};
 use larkfs_meta::Token;
 
 use crate::ids::Vnode;
@@ -103,6 +103,15 @@ impl larkfs_fs::Kernel for Recalls {
 
     fn pause_writes(&self, ino: Ino) -> LocalBoxFuture<'static, Box<dyn Any>> {
         self.for_each_open(ino, Vfs::pause_writes).map(|pauses| Box::new(pauses) as _).boxed_local()
+    }
+
+    fn outlast_truncation(&self, ino: Ino, mode: WriteMode) -> Box<dyn Any> {
+        let for_all = |vfs: Rc<Vfs>| {
+            Vec::from_iter(
+                vfs.pages.all_of(ino).into_iter().map(|it| vfs.clone().outlast_truncation(it, mode)),
+            )
+        };
+        Box::new(self.vfs().map(for_all))
     }
 
     fn make_way(&self, ino: Ino) -> LocalBoxFuture<'static, ()> {

@@ -304,8 +304,9 @@ impl Vfs {
             return false;
         }
         pages.ready_to_grow().await;
-        // A program here may have truncated the file meanwhile, or written to its end.
-        if self.client.size(vnode.ino()).is_some_and(|present| present < size) {
+        // A program here may have truncated the file meanwhile, or be writing at its end.
+        if self.client.size(vnode.ino()).is_some_and(|present| present < size) || !pages.padding.is_allowed()
+        {
             return false;
         } else if *self.kernel_sizes(vnode).start() >= size {
             return true;

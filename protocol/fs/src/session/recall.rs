@@ -106,6 +106,9 @@ impl Session {
         self.host().meters().add("client_recalls", 1);
         self.meet_term(shard, serial.term);
         let mut kept = Vec::new();
+        let written =
+            tokens.iter().find_map(|it| Some((it.ino(), it.write_mode()?))).filter(|_| is_truncation);
+        let writes_kept_out = written.map(|(ino, mode)| self.0.kernel.outlast_truncation(ino, mode));
         if let Some(file) = tokens
             .iter()
             .rfind(|it| !matches!(it, Token::Inode(_)))
@@ -115,6 +118,7 @@ impl Session {
             kept.push(Token::Unsaved(file.ino));
         }
         self.let_go(tokens.clone());
+        drop(writes_kept_out);
         let resized = tokens.iter().find(|token| matches!(token, Token::Size(_))).map(Token::ino);
         if let Some(ino) = resized {
             self.grow(ino, size);

@@ -60,7 +60,9 @@ impl Vfs {
             let mut paused = select(is_idle, self.kernel.fsync(pages.vnode()));
             while self.host.timeout(PATIENCE, &mut paused).await.is_err() {
                 // Any other holder of the lock may be waiting for the machine that waits for this.
-                let will_end = pauses.is_unfinished.get() && self.client.holds_map(pages.vnode().ino());
+                let is_writing = !pages.padding.is_allowed() || !pages.writing.last_aim.borrow().is_empty();
+                let will_end =
+                    (is_writing || pauses.is_unfinished.get()) && self.client.holds_map(pages.vnode().ino());
                 if !will_end || self.host.now() - began >= UNFINISHED_TIME_MAX {
                     self.host.meters().add("mount_pauses_missed", 1);
                     break;
@@ -78,6 +80,26 @@ impl Vfs {
             .pause_writes(pages.clone())
             .then(async |pause| drop((pause, pending::<()>().await)));
         self.client.is_open_for_writing(pages.vnode().ino()).then(|| self.host.spawn_scoped(pause))
+    }
+
+    /// A call that waited for its token would go by the size from before the next truncation, and then wait for a fill that
+    /// cannot be answered. So once the result has been dropped, the token is fetched back before any call may begin.
+    pub(crate) fn outlast_truncation(
+        self: Rc<Self>,
+        pages: Rc<FilePages>,
+        mode: WriteMode,
+    ) -> Option<impl Drop> {
+        let vnode = pages.vnode();
+        let pause = self.keep_writes_out(&pages).filter(|_| pages.is_being_read())?;
+        Some(scopeguard::guard((), move |()| {
+            self.host.clone().spawn(async move {
+                let caught_up = async {
+                    self.client.acquire_write(self.handles.any_writer(vnode)?.handle(), mode).await.ok()?;
+                    self.settle_fully(vnode, self.client.peek(vnode.ino()).await.ok()?).await.ok()
+                };
+                drop((self.host.timeout(UNFINISHED_TIME_MAX, caught_up).await, pause))
+            })
+        }))
     }
 
     /// Whether another machine has cut the file, and fills are waiting for the kernel to learn of that.
