@@ -41,8 +41,12 @@ Refusing reads ahead did not help by itself, because their 1,024 empty pages mus
 **Wrong guess: that a caller which cannot be seen is waiting, if it has not finished in 2 ms.** The model lost a store at its first seed. That thread had ended, and the node's own `fchownat` was behind
 a call that was waiting for the write-back in question. Such callers now get no help. For the same reason the look compares the whole range, and not only its start.
 
-**A zeroed range freezes the size.** If another machine has just cut the file, the last page can then be filled only with false zeroes, and the caller waits for that page. Readers got `SIGBUS`.
-Now the `fallocate` gets `EINTR` before it has done anything, and only if the file is being read through pages. Keeping the cut bytes would have needed a pin at every recall, and a node can lack them all the same.
+**Wrong guess: that a write-back is older than the clearing if the caller is still asleep.** It may have cleared the ends, and be waiting for a page between them. Stores to the ends were lost in 2 runs of 6.
+Now only the bytes that equal the replaced ones are ignored.
+
+**A lengthening clears too,** from the old end on, and once zeroed 1 of 22 saves of another machine (L31). If the file can be mapped for writing, a notice now raises the size before the answer, as on the old mount.
+
+**Refusing a read ahead that a sweep keeps waiting** did not cure the hang with `max_background` set to 1 (H19), and was taken out. The mount allows 65,535, and the same load passes with that.
 
 ## Zeroes
 There were four causes. A trace of fills, sweeps and sizes showed each within a minute.
@@ -63,3 +67,41 @@ The node came back, waited 250 ms for the caller to let go of the inode's lock, 
 That is the second cause above again, with a truncation for the writer, and the node's own cuts already had the rule. So the size does not rise while that fill is unanswered. The fill goes first, under the old size, and the rest of its page counts as padding.
 The caller still needs a core within the usual 250 ms after that, or within the 100 ms of padding on a node that runs no errands.
 Without the cure the scenario failed in 3 runs of 6. With it, 8 of 8 passed as root, and 8 of 8 without privilege.
+
+
+## Copies that ended early
+A growth waited 2 s for each reader's kernel, and then returned all the same. Only a lack of processor time was thought to take so long. But a raise waits for sweeps and cuts, and those can wait for a dead node or for the writer itself.
+That this was the stress's cause is inferred: its seed was clean at a normal load. The model gives a short copy at once if threads are stalled for seconds.
+
+| Option | Verdict |
+|---|---|
+| Wait with no limit. | The writer keeps its turn meanwhile, so a fill that is in the way waits for it. Only the end of the lease would break that. Not built. |
+| Force a lapse. | Two of the model's tests failed, since a lapse gives truncations `EINTR`. So the limit is reached with no fault, when several machines truncate a file that they store to. |
+| **Set the bar, and catch up as after a lapse.** | Chosen (`recovery.rs`). Pages stay. |
+
+The bar's `EPERM` stays, because the event does not say whether the copy starts before the old end. It now needs a file that has really grown before its node caught up. Any write during the recovery had been enough.
+
+**Wrong guess: that an open which gets only the Map token is not told of growth.** A test of that passed, since a writer recalls the attributes' token with it. Only a commit under a new manager does not. The manager now grants the size's token anyway.
+
+## A size that cannot fall
+Linux takes no lower size during a cached write past its end, or a `FALLOC_FL_ZERO_RANGE`, and a direct append raises it again. If another machine has cut the file, the last page can then be filled only with false zeroes.
+The call waits for that page, so the fill must be refused, which is `SIGBUS` inside the file (W10). It needed no race: a truncation returned before the size had fallen, if the readers had to wait for a token.
+The cure is to keep such a call from beginning, by the pause that recalls already use.
+
+| Step | `and_amid_copies_that_end_short` failed in |
+|---|---|
+| Refusing a read ahead at once, to free the caller sooner | 3 runs of 8. Its reader then asks for one page, whose refusal is seen. |
+| Without that | 5 of 12 |
+| A pause while a fill waits for its token, and from a truncation's notice until the size has fallen | 5 of 10. The writer's next call takes the lock ahead of the line. |
+| A write that has waited for its token lowers the size before it is answered | None of 11 |
+
+A call that is waiting for its token still has the lock, and the next truncation can overtake it. So a writer that loses its token to a truncation now fetches it back during the pause, if the file is being read.
+
+A zeroing cannot lower the size even then. It first got `EINTR` whenever the file had pages, which `storm.py` and the differential test met. Now it does only if a reader is waiting for that one page, and would otherwise get `SIGBUS`.
+Giving that reader the bytes which were cut would need a pin at every recall and every raise, and they would be stale once the truncation had returned. That was not built.
+
+## What is left
+- **A first call can still be overtaken** by a truncation while it waits for its token (W10). A reader of the last page then gets `SIGBUS` or `EINTR`, or a zeroing gets `EINTR`. The manager could let such a call go first.
+- **Holes by `MADV_REMOVE`, io_uring and 32-bit programs** still lose stores and wait for readers (L33, H20), since their calls cannot be recognised. Readers that never pause can keep any punch from ending.
+- **A store to a new hole's end page is lost** if it equals the byte that the hole replaced, and is written back before the caller has finished.
+- **A truncation waits only 20 ms for its last page to go,** if that may be dirty (W25).

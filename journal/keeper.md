@@ -126,8 +126,7 @@ A stopped node's mount point read as an empty directory, and `rsync --delete` be
 Where no keeper is left, the new mount goes on top of the dead one, and at most one stays beneath.
 
 ## What is left
-- **One more `copy_file_range` has returned 0 at an old end** under stress, 2 s after its node's pause ended and 1 s after another node was killed (seed 1474919906). The cause is unknown. The bar
-  now also waits until the managers have the node down for each open file's size, but nothing shows that this was it.
+- **A `copy_file_range` can get `EPERM`** at the bar. [holes-and-padding.md](holes-and-padding.md) says why, and what had made copies end early.
 - **Sleep.** `before-sleep` is a lapse. A program that then waits for a page cannot be frozen, so by the kernel's source a machine that is busy on larkfs will refuse to sleep. No real sleep was tried.
 - **An upgrade breaks open files,** because only the same build can read the shared memory.
 - **A sweep that the node's own truncation blocks** cannot finish, if the node has read that request and then frozen (L14).

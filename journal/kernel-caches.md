@@ -67,11 +67,10 @@ By the code, a small file's second use still costs four requests that its progra
 `FOPEN_NOFLUSH` would save one, but a `close` would then leave `fcntl` locks held. A name is [now lent](names-and-marks.md#second-uses) once its file has been read.
 
 ## What is left
-- **A copy can still get zeroes** if a file is appended to here and truncated elsewhere just as its node stops (`zeroes_at_a_stop.py`). The cause is not known.
-- **A thread that truncates, and then gets no core,** can clear the last page after another machine has appended to it (W25, `starved_truncation.py`, one round in four). The node waits for it only 250 ms once the size has fallen.
+- **A thread that truncates, and then gets no core,** can clear the last page after another machine has appended to it (W25, `starved_truncation.py`, one round in four at a load of 500, and none at a normal one). The node waits for it only 250 ms once the size has fallen.
 - **Padding rests on time when eviction fails,** which it does if the last page is mapped or in a pipe. The node then lends priority to the file's last 64 readers, and waits 100 ms. A reader that it has never
   seen, and that loses its core within a few instructions for that long, can still get zeroes (W15). Each such growth costs its writer the 100 ms. Migrating the page with `mbind` would tell a mapping from a reader; it was not built.
-- **A fill can be refused** with `EINTR`, or `SIGBUS`, if a write here extends a file that another machine has just cut, while a reader has that page locked (W10). The writer stops all changes of size, and waits for the page.
+- **A fill can be refused** if a call here is overtaken by another machine's truncation (W10). [holes-and-padding.md](holes-and-padding.md) has that, and what became of the zeroes.
 - **Two machines that each move a directory in which the other works** each hold the lock that the other's kernel needs. One must return first, so `getcwd` can be old for that moment (W13). They give way after 100 ms.
 - **A mount on a directory is detached** if a program looks up its old name during a move (W41). Only `EINTR` and `ENOMEM` stop Linux from doing that, and both would reach the program.
 - **A load from past the old end gives `SIGBUS`** on a machine that is away. Linux asks nobody.

@@ -98,8 +98,6 @@ Reads of a busy file are still direct, and so still have the bug.
 |---|---|
 | `syncfs` saves only where Linux offers `FUSE_HAS_SYNCFS`. The 7.3 that was tested does not, so that path has not run. | A `fuseblk` mount gets the request from 6.18, but needs a block device and changes the mount's type. Keeping a hidden page dirty would work only from 6.16. It would also keep the mount busy. Older kernels wait only for a dirty inode, and the one way to that in 6.12's source is to lower the size in the middle of a direct write, which could report no error. |
 | An append that is begun while its node is away, with no lock, leaves the position at the kernel's old size (W3). | Linux sets it before it asks. [old-sizes.md](old-sizes.md) has what was tried. |
-| A store into a hole is lost if it is made before the punch returns (L33), and many readers can keep a wide punch from ending (H20). | Linux removes the pages after the answer, and waits for any fill that is held back. Refusing punches beside other writable handles would harm more programs. |
 | A killed program waits behind a live one's call on a node that is away (H12). | It waits for the inode's lock, where no request is sent, and `fsync` has that lock until it is answered. The old mount found such programs in `/proc`, failed the live call, and repeated it by tracing. Without that, the live program would get the error. |
 | Over 512 MiB of one user's waiting writes, or 256 on a frozen node, give `ENOMEM` or a short count (S8). | A request cannot be left in the kernel without stopping all others, and `NOTIFY_RESEND` sends every one again. The old mount fetched the bytes from the program's memory later. Of 800 threads that wrote 1 MiB each, 0, 18 and 50 were refused in three runs. |
-| A lengthening beside a slow fill and a store can zero another machine's save (L31), with `max_background` set to 0. | Waiting longer for the call to end did not cure it, and the cause is not known. |
 | Databases are still known by their locks, and LMDB's waiters can sleep for ever after a crash (L10, L37). | See [databases-and-lost-locks.md](databases-and-lost-locks.md). |
