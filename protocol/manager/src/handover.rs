@@ -4,6 +4,8 @@
 //! no right answer rests on that. A new manager lets readers in before it has heard of the writers; their next commit
 //! then recalls [`Token::Map`] as any change recalls what it makes false.
 
+use std::time::Duration;
+
 use larkfs_base::{Ino, LeaseId};
 use larkfs_meta::{
     Attr, Basis, Change, Done, Handover, Marking, Redirect, Refusal, Submit, Token, WriteMode,
@@ -13,6 +15,9 @@ use larkfs_shard::{Draft, Receipt, State};
 use crate::Manager;
 use crate::tokens::Holders;
 use crate::write_tokens::{Grant, Visit};
+
+const TRUNCATION_YIELDS_MAX: u32 = 8;
+const YIELD_TIME: Duration = Duration::from_millis(2);
 
 impl Manager {
     /// Whether a node had better not cache a file. It is then refused [`Token::Inode`], which would let it.
@@ -43,14 +48,21 @@ impl Manager {
     ) -> Result<Visit<'_>, Redirect> {
         self.enrol(writer).await?;
         self.unblocked.wait_until(|| self.roll_called.get()).await;
-        loop {
+        let mut yields_left = if is_truncation { TRUNCATION_YIELDS_MAX } else { 0 };
+        'turns: loop {
             // Outside its turn, so that readers do not wait with it.
             self.await_sweeps(ino).await;
             let turn = self.write_tokens.take_turn(ino, Some(writer)).await;
             while let rivals = self.rivals(ino, writer, mode)
                 && !rivals.is_empty()
             {
-                self.send_recalls(rivals, None, is_truncation).await;
+                // A holder whose call is waiting for a token may ask to go first.
+                if !self.send_recalls(rivals, None, yields_left > 0).await && yields_left > 0 {
+                    yields_left -= 1;
+                    drop(turn);
+                    self.host().sleep(YIELD_TIME).await;
+                    continue 'turns;
+                }
             }
             self.strike_off_absentees().await?;
             if self.end_of_sweeps(ino).await.is_none() {

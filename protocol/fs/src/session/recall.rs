@@ -113,8 +113,11 @@ impl Session {
             .iter()
             .rfind(|it| !matches!(it, Token::Inode(_)))
             .and_then(|it| self.0.files.file(it.ino()))
-            && !self.yield_file(&file, &tokens, serial).await
+            && !self.yield_file(&file, &tokens, serial, is_truncation).await
         {
+            if is_truncation {
+                return [tokens, vec![Token::Unsaved(file.ino)]].concat();
+            }
             kept.push(Token::Unsaved(file.ino));
         }
         self.let_go(tokens.clone());
