@@ -1268,3 +1268,4 @@ Whoever gave a verdict here did not write the change.
 | `a_browser_sees_traffic_and_then_a_death_but_no_file_name` | It expects the machines' names on the tiles, where it expected their ids. | Sound, by a second person. |
 | `sim --routine` | New. After its first run on 97 nodes, it waits for the queues of locks to empty for as long as calls keep ending, and then the usual two minutes (turns.md). | Sound. The wait ends once no call ends, and the limit on each call stays. |
 | `users_store_on_a_full_cluster.py` | It opens its temporary directory to its two users, who could not reach the mount. | Sound, and stricter. |
+| `punch_behind_waiting_fills.py punches` (H19) | On the new mount, `with_the_usual_room` replaces it: the same load, without setting `max_background` to 1. With that setting the new mount still hangs. | Accepted. The mount allows 65,535 requests, and has no setting that lowers that. |

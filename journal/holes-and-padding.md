@@ -96,12 +96,15 @@ The cure is to keep such a call from beginning, by the pause that recalls alread
 | A write that has waited for its token lowers the size before it is answered | None of 11 |
 
 A call that is waiting for its token still has the lock, and the next truncation can overtake it. So a writer that loses its token to a truncation now fetches it back during the pause, if the file is being read.
+Traces then showed first calls being overtaken, so a node whose call is waiting may keep its tokens, and the truncation goes to the back of the line, at most 8 times.
+Deciding that as the recall arrives left `and_amid_appends` failing in 3 runs of 6, since the call often takes the lock just ahead of the pause. Deciding it after the pause passed 6 of 6.
 
 A zeroing cannot lower the size even then. It first got `EINTR` whenever the file had pages, which `storm.py` and the differential test met. Now it does only if a reader is waiting for that one page, and would otherwise get `SIGBUS`.
 Giving that reader the bytes which were cut would need a pin at every recall and every raise, and they would be stale once the truncation had returned. That was not built.
 
 ## What is left
-- **A first call can still be overtaken** by a truncation while it waits for its token (W10). A reader of the last page then gets `SIGBUS` or `EINTR`, or a zeroing gets `EINTR`. The manager could let such a call go first.
+- **A call can still be overtaken** by a truncation, if its node has no token to be recalled or a pause takes over 250 ms (W10). A reader of the last page then gets `SIGBUS` or `EINTR`, or a zeroing gets `EINTR`.
+- **The stress once gave `SIGBUS` in the middle of a growing file,** with no fault, on a host that was far overloaded (seed 14150012). That seed passed with a trace, so the cause is not known. A size that is late holds copies, but cannot hold a mapping.
 - **Holes by `MADV_REMOVE`, io_uring and 32-bit programs** still lose stores and wait for readers (L33, H20), since their calls cannot be recognised. Readers that never pause can keep any punch from ending.
 - **A store to a new hole's end page is lost** if it equals the byte that the hole replaced, and is written back before the caller has finished.
 - **A truncation waits only 20 ms for its last page to go,** if that may be dirty (W25).
