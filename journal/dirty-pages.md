@@ -79,6 +79,14 @@ write-back meanwhile. Another thread now starts them, and the drop must also hav
 `many_dirty_pages` of `keeper.py` hung in 3 runs of 16, and later in 1 of 13. A recall was waiting for more stores than the buffer holds when the lease ended. Those could then be saved or fenced only with a new token, and none is asked for during a recall.
 The first guess was that the node had to hold the Write token, and three runs with that passed. Pausing the node in the middle of the recall hung it at once. A recall now stops waiting for its drop when the lease ends, and that test has passed five times of five.
 
+## A recall just after a lapse
+In one round of 28 the stress read the version before the last, by `read` and by mapping, in the second in which its node's pause ended (seed 14222002).
+
+A node with a new lease drops the old one's pages, and a recall that comes meanwhile begins no drop of its own. But it kept the token while it waited for the file's writes to pause. The old drop could end during that wait, and pages were then filled under the token,
+which was given back with no further drop. They stayed until the next recall. It needs the file to be open for writing there, and by a replay of the seed it was. The token is now let go of first.
+
+`no_page_is_filled_amid_a_recall_that_has_come_while_an_ended_leases_pages_were_going` read the old bytes before that. That the stress met this very race is inferred. I first suspected the keeper's sweep, a fill's reply that crossed the pause, and a cached write on that node, and found nothing wrong by reading them.
+
 ## Direct input into a mapping (L13)
 Linux drops a pinned page like any other, and says nothing. Waiting for the pin would be a right answer, but only `POSIX_FADV_DONTNEED` respects pins, and it also spares every page that is mapped. No call unmaps without dropping.
 

@@ -142,6 +142,10 @@ impl Session {
         keeps: impl Fn() -> bool,
     ) -> bool {
         let (ino, tenure) = (file.ino, &file.tenure);
+        // That drop may end at any moment, and no other would follow it. So nothing may be filled under this token.
+        if map && tenure.is(Activity::DroppingOldPages) {
+            self.let_go_of_map(ino);
+        }
         // Their stores may be waiting for the very token that is being recalled.
         let map = map && !tenure.is(Activity::DroppingOldPages);
         // Appends may be in line behind stores, for which an appender has no other way.

@@ -7,7 +7,7 @@ use std::time::Duration;
 use larkfs_base::{Bytes, Ino, KIB, MIB};
 use larkfs_fs::{Access, Place, SetAttr};
 
-use crate::cluster::{LEASE_ENDS, Shorthand, Workstation, cluster, noise};
+use crate::cluster::{LEASE_ENDS, Shorthand, Workstation, cluster, manager_and_others, noise};
 
 const PAGE: usize = 4 * KIB;
 
@@ -167,4 +167,27 @@ fn after_a_lapse_it_does_so_only_if_nobody_has_changed_the_file_since() {
         world.run_for(4 * LEASE_ENDS);
         assert_eq!(mtime() == before, is_changed);
     }
+}
+
+#[test]
+fn no_page_is_filled_amid_a_recall_that_has_come_while_an_ended_leases_pages_were_going() {
+    const SLOW_DROP: Duration = Duration::from_secs(1);
+    let (world, ws) = cluster(9, 9);
+    let ino = ws[0].save(Ino::ROOT, "file", "old".into());
+    let [back, writer, ..] = manager_and_others(&ws, ino).1[..] else { unreachable!() };
+    let (mapped, written) = (back.map(ino), writer.open(ino, Access::Write));
+    world.isolate(&back.computer);
+    world.run_for(LEASE_ENDS);
+    back.kernel.forgetting_time.set(SLOW_DROP);
+    world.heal();
+    back.run(async move |fs| fs.getattr(ino).await).unwrap();
+
+    back.kernel.writing_until.set(back.computer.host().now() + SLOW_DROP * 3 / 2);
+    let kernel = back.kernel.clone();
+    let _filling = back.computer.spawn(async move {
+        kernel.kept.borrow_mut().pages.clear();
+        kernel.fill(ino, mapped).await
+    });
+    writer.write(written, Place::At(0), "new").and(writer.fsync(written)).unwrap();
+    assert_eq!(back.fill(ino, mapped), Ok("new".into()));
 }
