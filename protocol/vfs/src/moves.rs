@@ -135,6 +135,16 @@ impl Vfs {
             && self.place_of(dir.ino()).as_ref() == Some(place)
     }
 
+    /// After a move from here into another shard. Its manager announces the next move only to those whom it has shown the
+    /// directory.
+    pub(crate) async fn stay_in_audience(&self, moved: Option<Vnode>, place: &Place) {
+        let Some(dir) = moved.filter(|&it| self.is_directory(it)) else { return };
+        let found = self.client.lookup(place.dir.ino(), place.name.as_bytes()).await;
+        if !matches!(found, Ok(Some(attr)) if attr.ino == dir.ino()) {
+            self.follow_soon(dir);
+        }
+    }
+
     /// Begins to follow a directory if its attributes show that it has been moved or removed.
     pub(crate) fn follow_if_moved(&self, dir: Vnode, attr: &Attr) {
         let has_moved = self.vnodes.get(dir, |known| {

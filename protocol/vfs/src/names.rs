@@ -294,6 +294,10 @@ impl Vfs {
         if returned.is_some() {
             self.loans.revoked_in(new_dir).await;
         }
+        if dir.ino().shard() != new_dir.ino().shard() {
+            self.stay_in_audience(found[0], &to).await;
+            self.stay_in_audience(returned, &from).await;
+        }
         let [moved, _] = ScopeGuard::into_inner(found);
         self.last_lookups.forget(origin.thread);
         self.vnodes.vacate(&to);

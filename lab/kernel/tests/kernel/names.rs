@@ -35,6 +35,24 @@ fn and_each_move_that_its_own_program_makes() {
     }
 }
 
+/// A shard announces its first move to everybody.
+#[test]
+fn and_a_move_out_of_the_shard_into_which_its_own_node_has_just_moved_it() {
+    let (world, [mover, worker, maker, ..]) = cluster();
+    maker.run(async |it| it.mkdir("inbox").await.unwrap());
+    for turn in 0..4 {
+        let [top, below] = [format!("/{turn}"), format!("/inbox/{turn}")];
+        let path = top.clone();
+        let program =
+            worker.run(async move |it| it.mkdir(&path[1..]).await.and(it.chdir(&path[1..]).await).unwrap());
+        for (station, from, to) in [(&worker, top.clone(), below.clone()), (&mover, below, top.clone())] {
+            station.run(async move |it| it.rename(&from[1..], &to[1..], RenameMode::Replace).await.unwrap());
+        }
+        assert_eq!(program.getcwd(), Ok(top));
+        world.run_for(Duration::from_millis(100));
+    }
+}
+
 #[test]
 fn and_a_move_that_its_node_has_missed() {
     let (world, [mover, .., worker]) = cluster();
