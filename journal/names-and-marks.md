@@ -23,6 +23,10 @@ If two machines each move a directory in which the other works, each `rename` ho
 | One turn for the whole cluster, taken before any kernel lock | Every move of a directory would wait for any dead mover, for a window of a millisecond or two. Not built. |
 | **Give way after 100 ms** | Kept. The old mount does the same, and `/proc/PID/cwd` is old there for the same moment. |
 
+### A move that nobody announced
+The differential test's seed 142203 gave an old `getcwd` with no fault and no race, in one replay of four. A node had moved its directory into another shard, whose manager had never shown it that directory, and so did not tell it of the next move.
+The mover now looks the new name up before it returns. My first test of this passed without the cure, since a shard announces its first move to everybody.
+
 ### W41
 Every true answer to a lookup of a moved directory's old name detaches what is mounted below it. The node could say that the directory is still there, and fail the walk's next request with `ESTALE`.
 But a `LOOKUP` does not say whether the kernel is checking a name that it has, or asking for one that it lacks, and in the second case that answer moves the directory back. This was reasoned, and not built.
