@@ -1,7 +1,65 @@
 # The new mount's gate
 
-The new mount may replace the old once it passes the tests below. **It does not yet**, so the old one stays the default.
-`make test-new-mount` runs them, with the failing cases and scenarios marked or left out. The stress, and the cases that raise an exception, still fail it. That target has not been run as a whole: its parts were, apart from `operations`, `cluster`, `bad_input`, `bench` and `loopback`.
+The new mount may replace the old once it passes the tests below. **It does not yet**, so the old one stays the default: the stress gave wrong bytes in 3 rounds of 66, and the differential test a wrong path.
+`make test-new-mount` runs the tests, with the failing cases and scenarios marked or left out. Somebody who wrote none of the mount made these runs, on Linux 7.3 with a development build. The host was busy: over 80 threads were ready to run on 32 cores.
+Cures landed after ce89d360, and **the gate has not been run on them.**
+
+| Test | Commit | Result |
+|---|---|---|
+| `larkfs-lab check`, 23 kinds of fault, 278,000 calls | ce89d360 | Passes, with sick links and with disks that fail, stall or fill. |
+| `larkfs-lab sim --kernel`, 100 seeds from 1415000 | 093ca68b | Passes. |
+| The differential test, 12 seeds from 141500 and 12 from 142200 | 093ca68b, ce89d360 | **Seed 142203 fails.** |
+| pjdfstest (384 pass, 14 skipped) and fsx, while other nodes are killed and paused | 093ca68b | Pass. |
+| SQLite and LMDB, through pauses and kills | 093ca68b | Pass. |
+| `handovers.py` on Linux 6.1 and 6.12 | 093ca68b | Passes, without `syncfs`. |
+| [The outside check](promise-checks.md) | ce89d360 | No loss. Beyond the contract it shows B9, W13 and W18. |
+| Stress, 66 rounds of a minute on six clusters, 7.2 million looks | ce89d360 | **Fails.** 59 rounds were clean. Only four had no faults. |
+| `operations`, `cluster`, `bad_input`, `bench`, `loopback` | 6bf452da | Pass. |
+| `restarts.py`, `contract.py`, `keeper.py` | f0d67b10 | The first passes. One scenario of the second failed (below). The third ran out of the run's time after nine passes. |
+| [The peak](new-mount-at-the-peak.md) | 093ca68b | Passes, by its author's runs. |
+| The 386 cases that were `fixed` at ea180212 | | Not run as a whole in this check. [on-new-mount](../lab/bugs/on-new-mount) has those that still fail. Its marks `contract` and `gone` were [read one by one](checking.md), and six were wrong. |
+
+## What stands in the way
+Run the stress with `LARKFS_NEW_MOUNT=true STRESS_SEED=N STRESS_SECONDS=60 cargo test --workspace --test new_mount no_look`. A seed fixes the changes, but not the timing.
+
+| Harm | Seed | What happens | Since then |
+|---|---|---|---|
+| Wrong bytes | 14222002 | `read` and a mapping gave the version before the saved one, in the second that their node's pause ended. | 6c5f0480 cures a cause that the simulator could reproduce. |
+| Wrong bytes | 14221014 | `read`, `sendfile` and mappings gave foreign bytes in a growing file, in the second that their node's cut ended. | Not traced. An append may have gone into the kernel's pages at the old end. |
+| Wrong bytes | 14225019 | One `sendfile` gave foreign bytes, from an old end of a growing file on. | Not traced. It may be the same. |
+| Wrong path | Differential, 142203 | A node moves a directory, another moves it again, and the first one's `getcwd` is old. No fault was made, and a replay failed again. | d35998d3 may bear on it. |
+| Error | 14222002, 14223023 | `ESTALE` from changes of names: once after a restart, and twenty times in a round with no fault. | The same. |
+| Error | 14222005, 14223018 | `SIGBUS` inside a file, around a lapse. At 093ca68b it came with no fault too (14150012). | 698edcb3 is meant for that of truncations. |
+| Error | 14224006 | One `EIO` from a copy, just after its node's restart. | Not traced. |
+| In doubt | `contract.py` | An `fsync` succeeded where another machine had rewritten the file. The host was overloaded, so the write may have been saved before the pause. | Not traced. |
+
+### What is accepted as left
+The contract allows a bug of the old mount to stay if its trigger is no likelier, and allows a fault to give a clear error.
+
+| Verdict | Bugs |
+|---|---|
+| No likelier | L8, L13, L33, W2, W3, W4, W15, W25, W41. Most were judged from their descriptions and cases. |
+| Wider, but a wait or a clear error after a fault | B9, H12, S8, and `EPERM` from a `copy_file_range` whose source has grown during a lapse |
+| Wider, with no fault, since Linux does not tell the mount | W18, for AIO with `RWF_APPEND`. W13, for `getcwd` while its machine is moving a directory itself. |
+| Not accepted | W10's `SIGBUS` in a program that is not being debugged |
+
+`syncfs` still saves nothing. Each node has a thread that Linux counts as waiting for a disk, so an idle machine's load reads 1.
+
+## What this check found on the way
+| Finding | How | Outcome |
+|---|---|---|
+| Half of all clean stops under load took 20 s, and gave writes up. | The drill `clean-stop` passed, but its times were 21 s apart. | Cured |
+| Another machine read half of an append by io_uring. | `hail` | Cured |
+| A killed program on a cut-off node did not end. | The drill `kill-callers` | Cured |
+| `ESTALE` from a rename, and `SIGBUS` with no fault, in 8 rounds of 35 at 162faeba | The stress | Rarer, as above |
+| No case struck the keeper. Those that strike "both" stop the node and its errands. | Reading the marks | Three now do |
+| Each case that ended with a file open lost a minute. | Starting `umount` closed a copy of the file, which waited for the dead node. | Cured in the scripts |
+
+Of 48 cases of open bugs, none raised an exception. W22's had hung only because `waitid` never sees a node stop.
+
+## The first attempt, at c158f1a4
+This is history. Most of its failures have been cured since.
+
 All runs were on Linux 7.3 with a development build, on 32 cores at a load of 100 to 560. So a hang can be slowness, and leases also lapsed by themselves. The gate was not run after c158f1a4. At 34d711b0, `append_races_truncation`, `killed_resize` and `create_race` have each passed once.
 
 | Test | Commit | Result |
@@ -17,7 +75,7 @@ All runs were on Linux 7.3 with a development build, on 32 cores at a load of 10
 | Stress, 37 rounds of a minute on two clusters, 3.6 million looks | acef6263 | **Fails.** 28 rounds were clean. It was stopped short of the hour. |
 | The 386 cases that were `fixed` at ea180212 | c158f1a4 | **36 fail.** 296 pass, 23 fall under the contract, and 31 tested only machinery that has gone. Of the passes, 35 are from earlier commits. |
 
-## What stands in the way
+### What stood in the way
 Run a case with `LARKFS_NEW_MOUNT=true lab/bugs/run WORD`, and a scenario with `LARKFS_NEW_MOUNT=true SCENARIO=NAME cargo test --workspace --test scenarios`.
 
 | Harm | Test | What happens |
@@ -38,7 +96,7 @@ Run a case with `LARKFS_NEW_MOUNT=true lab/bugs/run WORD`, and a scenario with `
 
 `syncfs` still saves nothing. The mount asks for `FUSE_HAS_SYNCFS`, which Linux 7.3 does not offer.
 
-## The fixed cases
+### The fixed cases
 [on-new-mount](../lab/bugs/on-new-mount) names each case that is not run, with its reason. [checking.md](checking.md#changes-to-tests-since-ea180212) says which of the passing ones were changed, and how.
 
 | Bug | Pass | Contract | Gone | Fail |
@@ -79,7 +137,7 @@ Run a case with `LARKFS_NEW_MOUNT=true lab/bugs/run WORD`, and a scenario with `
 
 A case that forces its race by stopping the guard now stops the process that runs errands. Nobody has shown that each such case can still fail.
 
-## The mount's and client's open bugs
+### The mount's and client's open bugs
 Each script ran two to four times. A race that does not show is weak evidence, since it often does not show on the old mount either.
 
 | On the new mount | Bugs |
@@ -102,3 +160,4 @@ Each script ran two to four times. A race that does not show is weak evidence, s
 - Four scenarios seemed to hang in the mount. The harness had restarted a node where it should have healed a cut, and had waited for a trial write by root, which a lost lock stops.
 - Giving the lockers a user of their own was not enough. Root counts as every user, so the other workers need one too.
 - Two sizes looked stale on the writer's own node. They were ends of pages inside a write that was under way.
+- The differential's wrong path seemed to come from a lease that the busy host had let lapse, since the node's log said so in that second. The replay showed otherwise.

@@ -3,6 +3,31 @@
 [lab/outside](../lab/outside/README.md) records what clients send and get back while real nodes fail under load, and judges the record against [a fixed list of promises](../docs/promise-list.md).
 It allows none of the documents' exceptions. Whoever runs it has written none of the code that it checks. Add a section for each check, the newest first.
 
+## The eleventh check: fc2b3205 on the default mount, ce89d360 on the new
+It used a development build on five to ten nodes of a busy host. A few cures of the new mount landed afterwards, and were not checked.
+
+| Mount | Runs | Calls | Faults | Violations | Longest wait after one fault |
+|---|---|---|---|---|---|
+| Default | `storm crash`, `gale mix`, `squall away` (seeds 143301 to 143303) | 308,000 | 16 | None | 3.3 s |
+| New | Those, and `hail away` (142201 to 142204) | 313,000 | 21 | See below | 12.2 s and 8.2 s in two runs that shared four cores with a stress, and 2.0 s in the others |
+
+On the new mount no saved byte was lost. Its contract allows old paths and refusals of `fchmod` on absent nodes, six mixed or short answers amid a write or a truncation, and free names for an absent writer's files.
+Beyond that, `getcwd` was old five times on a healthy node (W13), 12 files with nothing lost were refused (B9), and 47 appends through io_uring gave `EAGAIN` (W18).
+
+| Id | Verdict |
+|---|---|
+| U1 to U5, U7, U8, U10, and the rows about saves, names and locks that those runs ask | Held in the default mount's records. On the new mount, [the stress](new-mount-gate.md) **breaks U2 and U8**, and U7 was missed on starved cores. |
+| U6, U11 | On the new mount at c95d775c, with links of 50 Mbit/s: 4 and 8 nodes carried 39 and 50 MB/s, which is far less than in proportion. A cut cost 0% and 2%, and 17% and 15% for its first 5 s. One run each. |
+| U12 | On the new mount, `storm hot` held on ten nodes. `gale brim` gave `ENOSPC` with disks 92% full, during a clean stop that hung. Once that was cured, a run with a new seed gave none. |
+| U9, D48, D60 | Held on the new mount under `larkfs-lab check`: old and empty disks, sick links, and disks that hang, fail or fill. |
+| The rows about operators and security | Not checked. Nor were `aimed.py`, `churn.py` and `spot.py` run. `storm rollback` was violated, as it must be. |
+
+**History.** `archive.py` took snapshots, made backups, restored trees and filled quotas while nodes were killed or paused and the commands were interrupted. In 14 rounds of three seeds, on the new mount at 6bf452da, every snapshot, generation and restored tree was right.
+A quota of 1 MiB accepted 1.1 to 1.6 MB. The trees had only 30 to 100 names.
+
+**Turns and roles.** Eight stores asked `may-stop` at once, three times. Two got a yes each time, and every file could be read with those killed, as it could with the next two.
+When all eight asked to be caches, `larkfs nodes` showed seven that still held data as caches, which the manual took as leave to switch them off. That has been cured.
+
 ## The tenth check: c158f1a4, on both mounts
 A short check, with a development build on five or six nodes, at a load of 400 to 560. A snapshot was scheduled each minute.
 
