@@ -38,7 +38,7 @@ Linux's throttling was suspected, but it was only that budget.
 | More threads alone | A mount may have 230 MiB dirty on the test machine, which would take 118,000. |
 | Always keep the anchor, take the shortest, and hide what 9,216 threads can | No exit was early. But after 100 exits, 75 and 73 mappings showed old bytes. With 100 live programs it was 2 and 0, since their anchors are mostly one page. |
 | That, and always limit the mount's dirty pages to 16 MiB (`max_bytes`) | No mapping was old, in one run. Scattered stores were 20 times slower: see below. |
-| **That, with the limit only while over 16 files may have a mapping with no descriptor** | Chosen. No early exit and no old byte, in three runs of each. |
+| **That, with the limit only while over 16 files may have a mapping with no descriptor** | Chosen. No early exit and no old byte, in five runs of each. |
 
 Sixteen anchors always fit. The seventeenth file is known at its `close`, which saves its earlier stores, so the limit is there before its pages are dirty. Programs then wait before they store more, and the anchors fit however many files there are.
 
@@ -85,7 +85,7 @@ In one round of 28 the stress read the version before the last, by `read` and by
 A node with a new lease drops the old one's pages, and a recall that comes meanwhile begins no drop of its own. But it kept the token while it waited for the file's writes to pause. The old drop could end during that wait, and pages were then filled under the token,
 which was given back with no further drop. They stayed until the next recall. It needs the file to be open for writing there, and by a replay of the seed it was. The token is now let go of first.
 
-`no_page_is_filled_amid_a_recall_that_has_come_while_an_ended_leases_pages_were_going` read the old bytes before that. That the stress met this very race is inferred. I first suspected the keeper's sweep, a fill's reply that crossed the pause, and a cached write on that node, and found nothing wrong by reading them.
+`no_page_is_filled_amid_a_recall_that_has_come_while_an_ended_leases_pages_were_going` read the old bytes before that. With `STRESS_ONLY=overwritten,pause`, 1 pause of 50 showed old bytes before, and none of 60 afterwards. That is too few to tell, so that the stress met this very race is inferred. I first suspected the keeper's sweep, a fill's reply that crossed the pause, and a cached write on that node, and found nothing wrong by reading them.
 
 ## Direct input into a mapping (L13)
 Linux drops a pinned page like any other, and says nothing. Waiting for the pin would be a right answer, but only `POSIX_FADV_DONTNEED` respects pins, and it also spares every page that is mapped. No call unmaps without dropping.
