@@ -2,7 +2,7 @@
 
 The new mount may replace the old once it passes the tests below. **It does not yet**, so the old one stays the default: the stress gave wrong bytes in 3 rounds of 66, and the differential test a wrong path.
 `make test-new-mount` runs the tests, with the failing cases and scenarios marked or left out. Somebody who wrote none of the mount made these runs, on Linux 7.3 with a development build. The host was busy: over 80 threads were ready to run on 32 cores.
-Cures landed after ce89d360, and **the gate has not been run on them.**
+Cures landed after ce89d360. On those, at 72d79c9b, only two rounds of the stress and one replay were run, and **one of the rounds still gave wrong bytes.**
 
 | Test | Commit | Result |
 |---|---|---|
@@ -15,7 +15,7 @@ Cures landed after ce89d360, and **the gate has not been run on them.**
 | [The outside check](promise-checks.md) | ce89d360 | No loss. Beyond the contract it shows B9, W13 and W18. |
 | Stress, 66 rounds of a minute on six clusters, 7.2 million looks | ce89d360 | **Fails.** 59 rounds were clean. Only four had no faults. |
 | `operations`, `cluster`, `bad_input`, `bench`, `loopback` | 6bf452da | Pass. |
-| `restarts.py`, `contract.py`, `keeper.py` | f0d67b10 | The first passes. One scenario of the second failed (below). The third ran out of the run's time after nine passes. |
+| `restarts.py`, `contract.py`, `keeper.py` | f0d67b10 | The first passes. One scenario of the second failed (below). The third ran out of the run's time after eight passes. |
 | [The peak](new-mount-at-the-peak.md) | 093ca68b | Passes, by its author's runs. |
 | The 386 cases that were `fixed` at ea180212 | | Not run as a whole in this check. [on-new-mount](../lab/bugs/on-new-mount) has those that still fail. Its marks `contract` and `gone` were [read one by one](checking.md), and six were wrong. |
 
@@ -27,8 +27,9 @@ Run the stress with `LARKFS_NEW_MOUNT=true STRESS_SEED=N STRESS_SECONDS=60 cargo
 | Wrong bytes | 14222002 | `read` and a mapping gave the version before the saved one, in the second that their node's pause ended. | 6c5f0480 cures a cause that the simulator could reproduce. |
 | Wrong bytes | 14221014 | `read`, `sendfile` and mappings gave foreign bytes in a growing file, in the second that their node's cut ended. | Not traced. An append may have gone into the kernel's pages at the old end. |
 | Wrong bytes | 14225019 | One `sendfile` gave foreign bytes, from an old end of a growing file on. | Not traced. It may be the same. |
-| Wrong path | Differential, 142203 | A node moves a directory, another moves it again, and the first one's `getcwd` is old. No fault was made, and a replay failed again. | d35998d3 may bear on it. |
-| Error | 14222002, 14223023 | `ESTALE` from changes of names: once after a restart, and twenty times in a round with no fault. | The same. |
+| Wrong bytes | 14401000, at 72d79c9b | `read` and a mapping gave foreign bytes in a file that is appended to and truncated. | Not traced. It looks like those two. |
+| Wrong path | Differential, 142203 | A node moves a directory, another moves it again, and the first one's `getcwd` is old. No fault was made, and a replay failed again. | The replay passed once at 72d79c9b, probably by d35998d3. |
+| Error | 14222002, 14223023 | `ESTALE` from changes of names: once after a restart, and twenty times in a round with no fault. | d35998d3 may bear on it. |
 | Error | 14222005, 14223018 | `SIGBUS` inside a file, around a lapse. At 093ca68b it came with no fault too (14150012). | 698edcb3 is meant for that of truncations. |
 | Error | 14224006 | One `EIO` from a copy, just after its node's restart. | Not traced. |
 | In doubt | `contract.py` | An `fsync` succeeded where another machine had rewritten the file. The host was overloaded, so the write may have been saved before the pause. | Not traced. |
@@ -51,7 +52,7 @@ The contract allows a bug of the old mount to stay if its trigger is no likelier
 | Half of all clean stops under load took 20 s, and gave writes up. | The drill `clean-stop` passed, but its times were 21 s apart. | Cured |
 | Another machine read half of an append by io_uring. | `hail` | Cured |
 | A killed program on a cut-off node did not end. | The drill `kill-callers` | Cured |
-| `ESTALE` from a rename, and `SIGBUS` with no fault, in 8 rounds of 35 at 162faeba | The stress | Rarer, as above |
+| `ESTALE` from a rename, and `SIGBUS` with no fault, in 7 rounds of 35 at 162faeba | The stress | Rarer, as above |
 | No case struck the keeper. Those that strike "both" stop the node and its errands. | Reading the marks | Three now do |
 | Each case that ended with a file open lost a minute. | Starting `umount` closed a copy of the file, which waited for the dead node. | Cured in the scripts |
 

@@ -9,7 +9,8 @@ It used a development build on five to ten nodes of a busy host. A few cures of 
 | Mount | Runs | Calls | Faults | Violations | Longest wait after one fault |
 |---|---|---|---|---|---|
 | Default | `storm crash`, `gale mix`, `squall away` (seeds 143301 to 143303) | 308,000 | 16 | None | 3.3 s |
-| New | Those, and `hail away` (142201 to 142204) | 313,000 | 21 | See below | 12.2 s and 8.2 s in two runs that shared four cores with a stress, and 2.0 s in the others |
+| Default | `hail away` (143304) | 52,000 | 5 | 24 refusals of files that an absent writer had mapped (B9) | 1.9 s |
+| New | Those four (142201 to 142204) | 313,000 | 21 | See below | 12.2 s and 8.2 s in two runs that shared four cores with a stress, and 2.0 s in the others |
 
 On the new mount no saved byte was lost. Its contract allows old paths and refusals of `fchmod` on absent nodes, six mixed or short answers amid a write or a truncation, and free names for an absent writer's files.
 Beyond that, `getcwd` was old five times on a healthy node (W13), 12 files with nothing lost were refused (B9), and 47 appends through io_uring gave `EAGAIN` (W18).
