@@ -1231,7 +1231,7 @@ The promise that files come back from copies that were taken in turn was [withdr
 
 | Test | Change | Verdict |
 |---|---|---|
-| Five tests of remnants in `store/tests/disk.rs`, eight in `restoring.rs`, and two planted bugs | Deleted with the remnants. The tests of copying back from old segments stay | Sound, by a second person. No test was left of a disk of ea180212 that has remnants. `a_remnant_of_an_earlier_release_is_an_ordinary_fragment` now opens one such cell |
+| Five tests of remnants in `store/tests/disk.rs`, eight in `restoring.rs`, and two planted bugs. Among them were `and_so_does_one_whose_fragments_are_handed_to_other_machines`, `remnants_go_when_other_programs_fill_the_disk`, `remnants_stay_for_an_hour_in_a_store_that_holds_nothing_else` and `remnants_take_no_room_from_a_burst_of_saves_and_the_file_stays_within_the_capacity` | Deleted with the remnants. The tests of copying back from old segments stay | Sound, by a second person. No test was left of a disk of ea180212 that has remnants. `a_remnant_of_an_earlier_release_is_an_ordinary_fragment` now opens one such cell |
 | `no_file_is_lost_that_moves_while_running_machines_are_copied_in_turn`, `files_from_before_a_round_of_backups_are_not_moved_during_it`, and `restore` in `lab/outside/aimed.py` | Same seeds and steps. Each file must read right, or be named as lost | Sound: the promise was withdrawn, and the files that fail must be just those that are named |
 | `sim --disaster` | An old file may be lost, if it is named, unless all disks were copied at one moment and all are put back. In that case it is stricter: a full disk is no excuse any more | Sound, for the same reason |
 | `a_long_read_gives_what_lies_before_lost_bytes_and_then_fails` | It wiped three machines that happened to hold the file. It now picks three that do | Sound. It asserts the same |

@@ -44,7 +44,7 @@ The contract allows a bug of the old mount to stay if its trigger is no likelier
 | Wider, with no fault, since Linux does not tell the mount | W18, for AIO with `RWF_APPEND`. W13, for `getcwd` while its machine is moving a directory itself. |
 | Not accepted | W10's `SIGBUS` in a program that is not being debugged |
 
-`syncfs` still saves nothing. Each node has a thread that Linux counts as waiting for a disk, so an idle machine's load reads 1.
+`syncfs` still saves nothing.
 
 ## What this check found on the way
 | Finding | How | Outcome |
