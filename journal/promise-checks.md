@@ -10,6 +10,7 @@ It used a development build on five to ten nodes of a busy host. A few cures of 
 |---|---|---|---|---|---|
 | Default | `storm crash`, `gale mix`, `squall away` (seeds 143301 to 143303) | 308,000 | 16 | None | 3.3 s |
 | Default | `hail away` (143304) | 52,000 | 5 | 24 refusals of files that an absent writer had mapped (B9) | 1.9 s |
+| Default, repeated at 77c5aa9c after the last fix | `storm crash`, `squall away` (145701, 145702) | 151,000 | 10 | None | 2.8 s |
 | New | Those four (142201 to 142204) | 313,000 | 21 | See below | 12.2 s and 8.2 s in two runs that shared four cores with a stress, and 2.0 s in the others |
 
 On the new mount no saved byte was lost. Its contract allows old paths and refusals of `fchmod` on absent nodes, six mixed or short answers amid a write or a truncation, and free names for an absent writer's files.

@@ -103,4 +103,15 @@ A later run, on the new mount with the disks in memory, on four cores of a busy 
 The last two rows add up to about 0.1 s for a million files, so that target is too close to call. With 10,000 files, memory went from 73 to 82 MB over the same 400 snapshots, which we take for caches that were not yet full.
 A plain tree needs one link for each file, so the miss could only be moved: the first backup could make all `--keep` trees at once. That was not built, since it makes the first run longer by just as much.
 
-Not measured: a million files, since the busy host made only 580 a second, and what a snapshot each second costs the peak's saves.
+Not measured: a million files, since the busy host made only 580 a second.
+
+## At the peak
+A snapshot each second should add at most 5% to save p99. We ran `LARKFS_NEW_MOUNT=true scripts/bench-space peak --fill F --capacity C --schedule S` at `fa69ed39` on 32 cores, with `off` and `60x1s` in turn. The disks were smaller than the default, to shorten the runs.
+
+| Save p99, ms | `off` | `60x1s` | Medians |
+|---|---|---|---|
+| `--fill 0.30 --capacity 512MiB` | 493, 496, 499 | 512, 532, 526 | 6.0% more: **a miss** |
+| `--fill 0.87 --capacity 320MiB` | 737, 759, 664 | 553, 720, 713 | 3.3% less, within the noise |
+
+At 30%, history filled the disks to 93%, against 36% without it, so the figure probably includes dropping snapshots for room. Larger disks were not measured. At 87% the runs vary by more than 5%, so they cannot settle the target,
+and little history can have been kept. The host kept the processors waiting for 33 s in all in the first of those runs, and 542 s in the last. No run failed or gave `ENOSPC`, and the host's disk always had over 67 GiB free.
