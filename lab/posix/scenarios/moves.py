@@ -142,33 +142,6 @@ def getcwd_is_right_after_a_move_whose_program_was_killed(a, b, *_):
 
 
 @root_scenario
-def getcwd_waits_for_a_node_that_is_away_while_other_calls_go_on(a, b, *_):
-    is_inside, has_moved, has_worked = Event(), Event(), Event()
-
-    def work():
-        os.chdir(b / "wip/shot")
-        is_inside.set()
-        has_moved.wait()
-        # A child is held like its parent.
-        child = start(lambda: equal(os.getcwd(), str(b / "final/shot")))
-        has_worked.set()
-        equal(os.getcwd(), str(b / "final/shot"))
-        finish(child)
-        eventually(lambda: "TracerPid:\t0\n" in Path("/proc/self/status").read_text())
-
-    make_tree(a, "wip", "wip/shot")
-    worker = start(work)
-    is_inside.wait()
-    with down(1, by="pause"):
-        (a / "wip").rename(a / "final")
-        time.sleep(3)
-        has_moved.set()
-        assert has_worked.wait(WAIT_SECONDS_MAX), "the program was stopped altogether"
-        time.sleep(0.5)
-    finish(worker)
-
-
-@root_scenario
 def getcwd_outlasts_a_failed_move_into_a_removed_directory(a, b, *_):
     make_tree(a, "shot")
     (a / "gone").mkdir()

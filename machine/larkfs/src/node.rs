@@ -24,8 +24,8 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use anyhow::{Result, anyhow, bail};
-use larkfs_fuse::{Bridge, Mount};
 use larkfs_host::rpc::Rpc;
+use larkfs_mount::Logic;
 use larkfs_net::Network;
 use larkfs_node::{Config, Node};
 use larkfs_runtime::{Baton, memory};
@@ -50,8 +50,7 @@ const CHORE_INTERVAL: Duration = Duration::from_secs(5);
 /// What lives under the baton.
 struct Parts {
     rpc: Rpc,
-    bridge: Bridge,
-    new_mount: Option<Rc<larkfs_mount::Logic>>,
+    mount: Rc<Logic>,
     began: larkfs_base::Instant,
     /// Set once the node has joined.
     node: OnceCell<Node>,
@@ -61,7 +60,7 @@ pub fn run(options: NodeOptions) -> Result<()> {
     prepare_process();
     larkfs_stripe::self_test()?;
     let readiness = Readiness::start(options.boot_wait)?;
-    let Site { new_mount, disk, network, threads, address, mut address_watch, http, listener, config } =
+    let Site { mount, disk, network, threads, address, mut address_watch, http, listener, config } =
         Site::claim(&options)?;
     let (mut inbox, post) = Inbox::new(listener)?;
 
@@ -72,20 +71,17 @@ pub fn run(options: NodeOptions) -> Result<()> {
     let restarter = post.clone();
     let restart = move || restarter.send(News::Restart);
     let baton = larkfs_runtime::start(disk.clone(), network.clone(), threads, address, restart)?;
-    let takes_risk = options.risk_wrong_answers;
     let bare_baton = baton.map(|_, _| ());
     let baton = baton.build(|rpc, host| {
-        let (rpc, bridge) = (rpc.clone(), Bridge::new(host, takes_risk));
-        let logic = new_mount.as_ref().map(|mount| mount.logic(host, bare_baton)).transpose();
-        std::future::ready(logic.map(|new_mount| {
-            Rc::new(Parts { rpc, bridge, new_mount, began: host.now(), node: OnceCell::new() })
-        }))
+        let (rpc, began) = (rpc.clone(), host.now());
+        let logic = mount.logic(host, bare_baton);
+        std::future::ready(logic.map(|mount| Rc::new(Parts { rpc, mount, began, node: OnceCell::new() })))
     })?;
     start(&baton, config, post.clone());
     follow_seeds_until_joined(&baton, &options)?;
     http.map(|listener| http::serve(listener, baton.clone(), options.http_paths)).transpose()?;
 
-    let (mut mount, mut is_serving) = (None, false);
+    let mut is_serving = false;
     let history_server = Server::new(&baton, |parts| Some(parts.node.get()?.history().clone()));
     let mut trimmer = memory::Trimmer::default();
     let outcome = loop {
@@ -116,20 +112,7 @@ pub fn run(options: NodeOptions) -> Result<()> {
                 pulse::start(disk.clone(), post.clone())?;
                 let post = post.clone();
                 let unmounted = move || post.send(News::Unmounted);
-                let (dir, disk) = (&options.mount, disk.clone());
-                if let Some(new_mount) = &new_mount {
-                    new_mount.serve(
-                        &baton,
-                        |parts| parts.new_mount.as_deref().expect("it was made above"),
-                        takes_risk,
-                        unmounted,
-                    )?;
-                } else {
-                    match Mount::start(baton.clone(), |parts| &parts.bridge, dir, &source, disk, unmounted) {
-                        Ok(mounted) => mount = Some(mounted),
-                        Err(error) => break Err(error.into()),
-                    }
-                }
+                mount.serve(&baton, |parts| &parts.mount, options.risk_wrong_answers, unmounted)?;
                 is_serving = true;
                 history_server.admit_guests(Path::new(&source));
                 tracing::info!(%address, mount = %options.mount.display(), "serving");
@@ -137,8 +120,7 @@ pub fn run(options: NodeOptions) -> Result<()> {
             }
             News::Restart => return Err(begin_again()),
             News::Unmounted => {
-                mount = None;
-                new_mount.iter().for_each(larkfs_mount::Mount::expect_no_successor);
+                mount.expect_no_successor();
                 // The others rely on this node, and a supervisor starts only one again that has failed.
                 break Err(anyhow!(
                     "somebody has unmounted the file system; to stop a node, send it SIGTERM"
@@ -151,13 +133,11 @@ pub fn run(options: NodeOptions) -> Result<()> {
             News::Terminate | News::MayStop | News::AllAreStopping | News::Stopped { .. } => break Ok(()),
         }
     };
-    mount.iter().for_each(Mount::unmount);
     let stopped = stop(&baton, &mut inbox, post.clone());
     // A supervisor starts only a node again that has failed.
-    new_mount
-        .iter()
-        .filter(|_| outcome.is_ok() && !inbox.expects_successor())
-        .for_each(larkfs_mount::Mount::expect_no_successor);
+    if outcome.is_ok() && !inbox.expects_successor() {
+        mount.expect_no_successor();
+    }
     outcome.and(stopped)
 }
 
@@ -210,17 +190,11 @@ fn start(baton: &Baton<Rc<Parts>>, config: Config, post: Post) {
     baton.enter(|parts, host| {
         let parts = parts.clone();
         host.spawn(async move {
-            let started = match &parts.new_mount {
-                Some(mount) => Node::start_fs(&parts.rpc, config, |view, log, cache| {
-                    mount.start_client(view, |kernel| larkfs_fs::Client::start(view, log, cache, kernel))
-                })
-                .await
-                .inspect(|node| mount.show_history(node.history())),
-                None => Node::start(&parts.rpc, config, parts.bridge.kernel())
-                    .await
-                    .inspect(|node| parts.bridge.attach(&node.client(), node.view())),
-            };
-            let started = started.map(|node| {
+            let started = Node::start(&parts.rpc, config, |view, log, cache| {
+                parts.mount.start_client(view, |kernel| larkfs_fs::Client::start(view, log, cache, kernel))
+            });
+            let started = started.await.map(|node| {
+                parts.mount.show_history(node.history());
                 parts.rpc.host().spawn(node.clone().keep_chronicle());
                 parts.rpc.host().spawn(node.operator().clone().keep_recent_vitals());
                 parts.node.get_or_init(|| node);
@@ -247,13 +221,12 @@ fn follow_seeds_until_joined(baton: &Baton<Rc<Parts>>, options: &NodeOptions) ->
 fn stop(baton: &Baton<Rc<Parts>>, inbox: &mut Inbox, post: Post) -> Result<()> {
     tracing::info!("stopping");
     baton.enter(|parts, host| {
-        let (node, mount, clock) = (parts.node.get().cloned(), parts.new_mount.clone(), host.clone());
+        let (node, mount, clock) = (parts.node.get().cloned(), parts.mount.clone(), host.clone());
         host.spawn(async move {
             let is_clean = match node {
                 Some(node) => {
                     let save = async {
                         let is_saved = node.save_all().await;
-                        let Some(mount) = mount else { return is_saved };
                         mount.prepare_for_stop().await;
                         is_saved && node.save_all().await
                     };

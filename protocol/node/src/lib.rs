@@ -10,18 +10,18 @@ use std::time::Duration;
 
 use larkfs_cache::Cache;
 use larkfs_cleaner::Cleaner;
-use larkfs_client::{Client, Kernel};
 use larkfs_council::Membership;
 pub use larkfs_council::{
     Entry, JoinError, Lodging, RefoundError, Refounding, Settings, Verdict, refound, remembered_peers,
 };
+use larkfs_fs::Client;
 use larkfs_history::History;
 use larkfs_host::rpc::Rpc;
 use larkfs_log::Log;
 use larkfs_manager::Managers;
 pub use larkfs_map::Role;
 use larkfs_map::View;
-use larkfs_operator::{AnyClient, Operator};
+use larkfs_operator::Operator;
 use larkfs_repair::Repair;
 use larkfs_store::Store;
 pub use status::{DataState, HistoryStatus, Status};
@@ -72,7 +72,7 @@ struct Parts {
     view: View,
     log: Log,
     cache: Cache,
-    client: AnyClient,
+    client: Client,
     operator: Operator,
     history: History,
 }
@@ -80,26 +80,10 @@ struct Parts {
 impl Node {
     /// Returns once the node is a member and has a lease. A node that has been a member before waits
     /// for its council for as long as that takes.
-    pub async fn start(rpc: &Rpc, config: Config, kernel: Rc<dyn Kernel>) -> Result<Node, StartError> {
-        Node::start_with(rpc, config, |view, log, cache| {
-            AnyClient::Old(Client::start(view, log, cache, kernel))
-        })
-        .await
-    }
-
-    /// As [`Node::start`], with the client of the new mount.
-    pub async fn start_fs(
+    pub async fn start(
         rpc: &Rpc,
         config: Config,
-        start_client: impl FnOnce(&View, &Log, &Cache) -> larkfs_fs::Client,
-    ) -> Result<Node, StartError> {
-        Node::start_with(rpc, config, |view, log, cache| AnyClient::New(start_client(view, log, cache))).await
-    }
-
-    async fn start_with(
-        rpc: &Rpc,
-        config: Config,
-        start_client: impl FnOnce(&View, &Log, &Cache) -> AnyClient,
+        start_client: impl FnOnce(&View, &Log, &Cache) -> Client,
     ) -> Result<Node, StartError> {
         let capacity_bytes = config.settings.capacity_bytes;
         let membership = larkfs_council::start(rpc, config.settings).await?;
@@ -122,19 +106,7 @@ impl Node {
         Ok(Node(Rc::new(Parts { membership, view, log, cache, client, operator, history })))
     }
 
-    /// The client of a node that [`Node::start`] has started.
-    pub fn client(&self) -> Client {
-        let AnyClient::Old(client) = &self.0.client else { panic!("this node has the new mount's client") };
-        client.clone()
-    }
-
-    /// The client of a node that [`Node::start_fs`] has started.
-    pub fn fs(&self) -> larkfs_fs::Client {
-        let AnyClient::New(client) = &self.0.client else { panic!("this node has the old mount's client") };
-        client.clone()
-    }
-
-    pub fn any_client(&self) -> AnyClient {
+    pub fn fs(&self) -> Client {
         self.0.client.clone()
     }
 
@@ -197,7 +169,7 @@ impl Node {
         }
     }
 
-    /// Saves what is unsaved, hands over the node's duties and gives its lease back. Unmount first.
+    /// Saves what is unsaved, hands over the node's duties and gives its lease back.
     pub async fn stop(&self) {
         self.save_all().await;
         self.leave().await

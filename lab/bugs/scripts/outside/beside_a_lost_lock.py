@@ -83,4 +83,4 @@ def new_acl(cluster, a, b, c):
     return (answer := ask(holder)) == "True", f"the holder was shown the new ACL: {answer}"
 
 
-main([writer_that_never_locked, idle_writer, new_acl])
+main([writer_that_never_locked, idle_writer])

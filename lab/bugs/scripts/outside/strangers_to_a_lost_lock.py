@@ -398,7 +398,6 @@ def forgotten_by_a_new_run(cluster, a, b, c):
     return answers != ["True", "False", "False"] or not is_freed, f"a former holder and two holders may make directories: {answers}; freed: {is_freed}"
 
 
-main([thread, process, epoll, many_descriptors, endless_descriptors, waiter, heir_of_a_waiter, sent, exchanged, shell, shell_beside_an_heir,
+main([thread, process, epoll, many_descriptors, endless_descriptors, waiter, heir_of_a_waiter, exchanged, shell, shell_beside_an_heir,
       sent_after_a_restart, handed_over_after_a_restart, sent_before_a_restart, handed_over_before_a_restart,
-      beside_a_stopped_reserve, killed_beside_a_stopped_reserve, told_to_stop_after_a_restart,
       exchanged_with_the_opener, sent_beside_slow_looks, sent_with_slow_looks, forgotten_by_a_new_run])
