@@ -1,6 +1,6 @@
 # Checking the promises from outside
 
-[docs/promises.md](../docs/promises.md) lists each promise and the rule that holds it. This entry is by someone who wrote none of
+[lab/README.md](../lab/README.md) names the rule that holds each promise. This entry is by someone who wrote none of
 larkfs itself. It says how the checks were audited, that they can fail, and what the long runs found.
 
 ## One checker, two worlds

@@ -96,7 +96,7 @@ And one that asked the way itself believed the answer, and went on presiding. No
 
 ## Other timers that we looked at
 We read the council, the managers, the cleaner and repair for waits that safety rests on. Beside those above there are the leases, which assume only
-that clocks run at about the same rate, and the three limits that [promises.md](../docs/promises.md) names: 12 s, ten minutes and an hour.
+that clocks run at about the same rate, and the three limits that [semantics.md](../docs/semantics.md#not-promised) names: 12 s, ten minutes and an hour.
 
 `sim --nodes 3 --stragglers 3000` found one that cost progress (4 seeds of 600). The chair stopped planning 2 s after the third node joined, or 30 s in a cluster
 that has formed. A node that opened its store later had no duties until the map next changed. Now the chair plans for as long as anybody is joining.

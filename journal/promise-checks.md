@@ -1,6 +1,6 @@
 # Checks of the promises from outside
 
-[lab/outside](../lab/outside/README.md) records what clients send and get back while real nodes fail under load, and judges the record against [a fixed list of promises](../docs/promise-list.md).
+[lab/outside](../lab/outside/README.md) records what clients send and get back while real nodes fail under load, and judges the record against [a fixed list of promises](promises-at-d214d2e.md).
 It allows none of the documents' exceptions. Whoever runs it has written none of the code that it checks. Add a section for each check, the newest first.
 
 ## The eleventh check: fc2b3205 on the default mount, ce89d360 on the new

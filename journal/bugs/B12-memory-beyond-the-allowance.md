@@ -2,7 +2,7 @@
 
 **Found by** a reviewer who added up the limits in the code.
 
-**How it showed.** A reviewer added up the limits in the code, found that they come to more than [the guide](../../docs/operations.md#sizing) allows (promise D59), and measured it.
+**How it showed.** A reviewer added up the limits in the code, found that they come to more than [the guide](../../docs/fleet.md#sizing) allows (promise D59), and measured it.
 These are the peaks of one node's resident memory, with a cache of 16 MiB, so that 316 MiB are allowed. The program was a debug build, on three to five nodes, and there was no fault.
 
 | Work on that machine | Peak |

@@ -1,7 +1,7 @@
 # What larkfs promises, at d214d2e
 
 This list is fixed: it says what was promised at that commit, and is not edited when the documents change. [lab/outside](../lab/outside/README.md) checks a record of calls against it,
-and [journal/promise-checks.md](../journal/promise-checks.md) has the verdicts. [promises.md](promises.md) says what is promised now, and which tests show it.
+and [journal/promise-checks.md](../journal/promise-checks.md) has the verdicts. [semantics.md](../docs/semantics.md#promises) says what is promised now.
 
 A *record* has, for every call, its node, arguments, answer, and times of start and end on one clock, and it has the times of every fault.
 Every byte that is written names its file, place and write. "Saved" means that the call named in the row returned success.
