@@ -66,6 +66,7 @@ Each entry records a design decision: the problem, the options with their number
 - [client-tokens.md](client-tokens.md): A client ignores a grant that its recall has overtaken, and makes the kernel forget before it gives a token back.
 - [writes.md](writes.md): The new mount sweeps pages after a change, compares stores with the client's bytes, and gives a split append the Write token. Small writes are slower than before.
 - [old-sizes.md](old-sizes.md): A write that aims at an end which is no longer true is placed by its system call, or refused. Two cures for an append's position in a lapse were worse than the bug.
+- [waiting-writes.md](waiting-writes.md): Writes beyond their user's share of memory wait on a local disk. The node is a third as large, and refuses none.
 - [databases-and-lost-locks.md](databases-and-lost-locks.md): A lock that was lost on one file hung LMDB on another. A database's shared memory now relies on its own lock alone.
 - [dirty-pages.md](dirty-pages.md): A write-back is answered only once it is durable, and the pages that cannot be dropped meanwhile are hidden.
 - [client-writes.md](client-writes.md): Buffered writes are a list of edits, which keeps their order.

@@ -65,7 +65,7 @@ The drill `kill-callers` left a killed program alive on a node that was cut off,
 
 A write that is refused for its user's share waited for the sweep of its pages, and kept its bytes meanwhile. With 1,300 writers the node grew to 1,055 MiB, where 1,000 are allowed. It is now answered at once.
 That gave 797 to 879 on idle cores, but 1,016 to 1,108 beside another cluster, so it has no proven gain. The node also takes the keeper's spool at once, on top of its own share.
-Halving the spool's bound gave 695, 936 and 965 under load. The margin is thin, and taking the spool in steps would be better.
+Halving the spool's bound gave 695, 936 and 965 under load. Both measures went when such writes came to be [spilled to a disk](waiting-writes.md).
 
 ## Restarts
 The client writes down its locks, its failed handles, and for each written file whether anything is unsaved (`fs/notes.rs`). A successor sets those up as under the old lease, and the rules for a lapse do the rest.
@@ -99,5 +99,4 @@ Reads of a busy file are still direct, and so still have the bug.
 | `syncfs` saves only where Linux offers `FUSE_HAS_SYNCFS`. The 7.3 that was tested does not, so that path has not run. | A `fuseblk` mount gets the request from 6.18, but needs a block device and changes the mount's type. Keeping a hidden page dirty would work only from 6.16. It would also keep the mount busy. Older kernels wait only for a dirty inode, and the one way to that in 6.12's source is to lower the size in the middle of a direct write, which could report no error. |
 | An append that is begun while its node is away, with no lock, leaves the position at the kernel's old size (W3). | Linux sets it before it asks. [old-sizes.md](old-sizes.md) has what was tried. |
 | A killed program waits behind a live one's call on a node that is away (H12). | It waits for the inode's lock, where no request is sent, and `fsync` has that lock until it is answered. The old mount found such programs in `/proc`, failed the live call, and repeated it by tracing. Without that, the live program would get the error. |
-| Over 512 MiB of one user's waiting writes, or 256 on a frozen node, give `ENOMEM` or a short count (S8). | A request cannot be left in the kernel without stopping all others, and `NOTIFY_RESEND` sends every one again. The old mount fetched the bytes from the program's memory later. Of 800 threads that wrote 1 MiB each, 0, 18 and 50 were refused in three runs. |
 | Databases are still known by their locks, and LMDB's waiters can sleep for ever after a crash (L10, L37). | See [databases-and-lost-locks.md](databases-and-lost-locks.md). |

@@ -7,6 +7,7 @@ use std::rc::Rc;
 
 use larkfs_base::Bytes;
 use larkfs_fs::{Attr, Lock, LockFamily, LockOwner, Seek, XattrMode};
+use larkfs_vfs::Payload::InMemory;
 use larkfs_vfs::{
     AllocateMode, AttrChange, Fh, Keeper, OpenFlags, OpenReply, Origin, ReadInto, Result, SystemCall, Time,
     Vfs, Vnode, WriteFlags,
@@ -242,7 +243,9 @@ impl File {
                 true => {
                     let piece = data.split_to(len);
                     thread
-                        .ask(async |vfs, origin| vfs.write(origin, inode.vnode, fh, at, piece, flags).await)
+                        .ask(async |vfs, origin| {
+                            vfs.write(origin, inode.vnode, fh, at, InMemory(piece), flags).await
+                        })
                         .await?;
                     len as u64
                 }
@@ -277,8 +280,9 @@ impl File {
             }
         }
         let piece = data.split_to(len);
-        let written =
-            thread.ask(async |vfs, origin| vfs.write(origin, inode.vnode, fh, at, piece, flags).await).await;
+        let written = thread
+            .ask(async |vfs, origin| vfs.write(origin, inode.vnode, fh, at, InMemory(piece), flags).await)
+            .await;
         written.inspect_err(|_| pages.iter().for_each(|page| page.is_filled.set(false)))?;
         Ok(len as u64)
     }

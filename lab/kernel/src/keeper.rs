@@ -7,8 +7,8 @@ use std::cell::{Cell, RefCell};
 use std::collections::BTreeMap;
 use std::time::Duration;
 
-use larkfs_base::Instant;
-use larkfs_vfs::{Keeper, Kernel, Note, NoteId, SystemCall};
+use larkfs_base::{Bytes, Instant};
+use larkfs_vfs::{DiskJob, Keeper, Kernel, Note, NoteId, SystemCall};
 
 use crate::linux::Linux;
 
@@ -52,6 +52,10 @@ impl Keeper for Linux {
 
     fn sweep_time(&self, _: u64) -> Duration {
         Duration::ZERO
+    }
+
+    fn spill(&self, bytes: Bytes) -> DiskJob<DiskJob<Bytes>> {
+        Box::new(|| Some(Box::new(|| Some(bytes))))
     }
 
     fn note_recovery(&self, lapses: u64) {

@@ -20,9 +20,10 @@ use rustix::process::geteuid;
 
 use crate::keeper::Group;
 use crate::shared::Shared;
+use crate::spill::SpillFile;
 use crate::wire::Device;
 
-const DESCRIPTORS: usize = 6;
+const DESCRIPTORS: usize = 7;
 /// A keeper that takes longer is frozen.
 const HANDOVER_TIME_MAX: Duration = Duration::from_secs(5);
 
@@ -30,6 +31,8 @@ pub(crate) struct Connection {
     pub device: Device,
     pub shared: &'static Shared,
     pub memory: File,
+    /// Only the keeper writes to it.
+    pub spill: Arc<SpillFile>,
     /// Is rung when the spool has something.
     pub nodes_bell: Bell,
     /// Is rung when the deadline has come nearer, or the connection has ended.
@@ -60,6 +63,7 @@ impl Connection {
             device,
             shared,
             memory: memory.into(),
+            spill: SpillFile::create()?,
             nodes_bell: bell()?,
             keepers_bell: bell()?,
             listener,
@@ -98,6 +102,7 @@ impl Connection {
             self.nodes_bell.0.as_fd(),
             self.keepers_bell.0.as_fd(),
             self.listener.as_fd(),
+            self.spill.0.as_fd(),
         ];
         descriptors.extend(self.group.iter().map(|group| group.0.as_fd()));
         let node = self.shared.nodes.load(SeqCst).to_ne_bytes();
@@ -121,9 +126,9 @@ impl Connection {
         let mut next = || descriptors.next().ok_or(io::ErrorKind::UnexpectedEof);
         let (device, memory) = (Device(Arc::new(next()?)), File::from(next()?));
         let (shared, nodes_bell, keepers_bell) = (Shared::map(&memory)?, Bell(next()?), Bell(next()?));
-        let listener = next()?.into();
+        let (listener, spill) = (next()?.into(), Arc::new(SpillFile(next()?.into())));
         let group = next().ok().map(Group);
-        Ok(Connection { device, shared, memory, nodes_bell, keepers_bell, listener, group })
+        Ok(Connection { device, shared, memory, spill, nodes_bell, keepers_bell, listener, group })
     }
 }
 

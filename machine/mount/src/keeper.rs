@@ -5,6 +5,7 @@
 
 mod bar;
 mod root;
+mod spiller;
 mod stand_in;
 mod sweep;
 
@@ -58,7 +59,7 @@ pub fn keeper() -> io::Result<()> {
     let (connection, mut node) = (Arc::new(connection), [0; 4]);
     recv(&link, &mut node, RecvFlags::PEEK)?;
     let (shared, alarm, bar) = (connection.shared, Alarm::new()?, Bar::start(&connection)?);
-    let (mut stand_in, mut sweep) = (StandIn::new(&connection), Sweep::new(connection.device.clone()));
+    let (mut stand_in, mut sweep) = (StandIn::new(&connection)?, Sweep::new(connection.device.clone()));
     let (mut node, mut lapse) = (Some((u32::from_ne_bytes(node), link)), shared.swept.load(SeqCst));
     shared.keeper_due.set(now());
     shared.keeper.store(process::id(), SeqCst);

@@ -7,6 +7,7 @@
 //! | `wire`, `readers`, `server` | The way of a request from the kernel to a task, and of its reply back. |
 //! | `calls`, `errno` | Each kind of request, as a call of the rules. |
 //! | `patience` | When a waiting request is given up. |
+//! | `spill` | Where the bytes of writes wait when there are too many. |
 //! | `linux` | The system calls by which the rules change the kernel's caches. |
 //! | `keeper`, `link`, `dirty_limit` | The process that acts for a silent or dead node, and the node's side of it. |
 //! | `connection`, `shared` | What those two share, and pass on to their successors. |
@@ -27,6 +28,7 @@ mod patience;
 mod readers;
 mod server;
 mod shared;
+mod spill;
 mod streams;
 pub mod table;
 mod wire;

@@ -1,23 +1,24 @@
 //! The node's side of its keeper: starting one, replacing it, and telling it what it needs.
 
-use std::cell::RefCell;
+use std::cell::{Cell, RefCell};
 use std::os::fd::OwnedFd;
 use std::os::unix::process::CommandExt;
 use std::process::{Command, Stdio};
-use std::sync::Arc;
 use std::sync::atomic::Ordering::SeqCst;
+use std::sync::{Arc, OnceLock};
 use std::time::{Duration, Instant as RunningTime};
 use std::{env, fs, io, thread};
 
-use larkfs_base::Instant;
+use larkfs_base::{Bytes, Instant};
 use larkfs_runtime::now;
-use larkfs_vfs::{Keeper, Note, NoteId};
+use larkfs_vfs::{DiskJob, Keeper, Note, NoteId, Payload};
 use rustix::event::{PollFd, PollFlags, Timespec, poll};
 use rustix::net::{self, AddressFamily, SocketAddrUnix, SocketFlags, SocketType};
 
 use crate::connection::Connection;
 use crate::dirty_limit::DirtyLimit;
 use crate::shared::NoteTable;
+use crate::spill::{SpillFile, Spilled};
 
 // With it, systemd runs the keeper outside the node's service, and starts it again if it is killed with the node. It also
 // shows that the package's hook tells the node of each sleep. It is unset by default because it needs the package's units,
@@ -112,6 +113,9 @@ pub(crate) struct Link {
     dirty_limit: RefCell<DirtyLimit>,
     allows_timeouts: bool,
     memory_bytes: u64,
+    /// This node's own, which goes with it.
+    spill: Arc<OnceLock<Option<Arc<SpillFile>>>>,
+    spills: Cell<u64>,
 }
 
 impl Link {
@@ -129,11 +133,24 @@ impl Link {
         let system = rustix::system::sysinfo();
         let memory_bytes = system.totalram * u64::from(system.mem_unit);
         let dirty_limit = RefCell::new(DirtyLimit::new(connection.shared.device_number.load(SeqCst)));
-        Link { connection, dirty_limit, memory_bytes, empty_cells: RefCell::new(empty), allows_timeouts }
+        let (spill, spills) = Default::default();
+        Link {
+            connection,
+            dirty_limit,
+            memory_bytes,
+            spill,
+            spills,
+            empty_cells: RefCell::new(empty),
+            allows_timeouts,
+        }
     }
 
     pub fn is_keepers(&self, thread: u32) -> bool {
         self.connection.shared.is_keepers(thread)
+    }
+
+    pub fn spilled_by_keeper(&self, spilled: Spilled) -> Payload {
+        Payload::Spilled { len: spilled.len, read: self.connection.spill.clone().take(spilled) }
     }
 
     /// Whether it can note any handle that may be opened from now on. The rest is kept for those whose calls are under way.
@@ -188,6 +205,14 @@ impl Keeper for Link {
         self.connection.shared.notes.erase(note);
         self.dirty_limit.borrow_mut().remove(note);
         self.empty_cells.borrow_mut().push(note);
+    }
+
+    fn spill(&self, bytes: Bytes) -> DiskJob<DiskJob<Bytes>> {
+        let (file, number) = (self.spill.clone(), self.spills.replace(self.spills.get() + 1));
+        Box::new(move || {
+            let file = file.get_or_init(|| SpillFile::create().ok()).clone()?;
+            file.put(number, &bytes).map(|spilled| file.take(spilled))
+        })
     }
 
     fn inherited(&self) -> Option<Vec<(NoteId, Note)>> {

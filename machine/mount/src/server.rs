@@ -61,11 +61,12 @@ impl Server {
         self.connection.shared.slots.free(taken.slot);
     }
 
-    async fn answer(self: Rc<Self>, taken: Taken, patience: Rc<Patience>) {
+    async fn answer(self: Rc<Self>, mut taken: Taken, patience: Rc<Patience>) {
+        let whole = taken.request.hand_over();
         let (request, lapses) = (&taken.request, self.connection.shared.lapses.load(SeqCst));
         let mut call = match taken.is_orphan {
-            true => self.calls.call_again(request.clone(), &patience),
-            false => self.calls.call(request.clone(), &patience),
+            true => self.calls.call_again(whole, &patience),
+            false => self.calls.call(whole, &patience),
         };
         if let Poll::Ready(result) = futures::poll!(&mut call) {
             return defer(self.reply(&taken, lapses, result));

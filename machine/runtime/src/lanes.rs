@@ -11,12 +11,13 @@ use std::time::Duration;
 use larkfs_host::{Job, Lane};
 
 /// In the order in which they get a thread.
-const LANES: [Lane; 6] = [
+const LANES: [Lane; 7] = [
     Lane::WriteAhead,
     Lane::MetadataRead,
     Lane::Compute,
     Lane::FragmentWrite,
     Lane::FragmentRead,
+    Lane::Spill,
     Lane::Upkeep,
 ];
 pub(crate) const SHARED_THREADS_MAX: usize = 2;

@@ -74,6 +74,8 @@ pub enum Lane {
     FragmentRead,
     /// Parity and checksums of bulk bytes.
     Compute,
+    /// Keeping the bytes of waiting writes on a local disk.
+    Spill,
 }
 
 pub type Job = Box<dyn FnOnce() + Send>;

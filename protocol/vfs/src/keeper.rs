@@ -6,9 +6,12 @@
 
 use std::time::Duration;
 
-use larkfs_base::Instant;
+use larkfs_base::{Bytes, Instant};
 
 use crate::notes::{Note, NoteId};
+
+/// To run it, or to drop it, may wait for a local disk. It gives `None` if that has failed.
+pub type DiskJob<T> = Box<dyn FnOnce() -> Option<T> + Send>;
 
 pub trait Keeper {
     /// One that has passed makes it lapse at once, unless it has done so already.
@@ -33,6 +36,9 @@ pub trait Keeper {
     fn write(&self, note: &Note) -> Option<NoteId>;
 
     fn erase(&self, note: NoteId);
+
+    /// Puts the bytes of a waiting write on a local disk, as the keeper does in a lapse. The second job reads them back.
+    fn spill(&self, bytes: Bytes) -> DiskJob<DiskJob<Bytes>>;
 
     /// What earlier processes of this node have left. `None` for a new connection.
     fn inherited(&self) -> Option<Vec<(NoteId, Note)>>;

@@ -60,7 +60,7 @@ mod writes;
 
 pub use error::{Error, Result};
 pub use ids::{ErrandId, Fh, Vnode};
-pub use keeper::Keeper;
+pub use keeper::{DiskJob, Keeper};
 pub use kernel::{Abilities, Finished, KeptPages, Kernel, KernelCopy, Protections, SystemCall};
 pub use larkfs_fs::{
     Attr, Caller, Capability, DirEntry, Kind, Load, MappedIds, Name, Seek, Usage, XattrMode,
@@ -71,4 +71,4 @@ pub use types::{
     ReadInto, RenameMode, Time,
 };
 pub use vfs::Vfs;
-pub use writes::{AllocateMode, WriteFlags};
+pub use writes::{AllocateMode, Payload, UNCOUNTED_BYTES_MAX, UNSPILLED_BYTES_MAX, WriteFlags};

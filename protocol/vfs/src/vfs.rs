@@ -25,7 +25,7 @@ use crate::renames::LastLookups;
 use crate::settling::Settling;
 use crate::slow_files::Ranks;
 use crate::vnodes::Vnodes;
-use crate::writes::WaitingWrites;
+use crate::writes::Shares;
 
 /// The file system, as one kernel sees it.
 pub struct Vfs {
@@ -47,7 +47,7 @@ pub struct Vfs {
     pub(crate) executables: Executables,
     pub(crate) ranks: RefCell<Ranks>,
     pub(crate) recovery: Recovery,
-    pub(crate) waiting_writes: WaitingWrites,
+    pub(crate) shares: Shares,
     this: Weak<Vfs>,
 }
 
@@ -79,7 +79,7 @@ impl Vfs {
             executables: Executables::default(),
             ranks: RefCell::default(),
             recovery: Recovery::default(),
-            waiting_writes: WaitingWrites::default(),
+            shares: Shares::default(),
             client,
             kernel,
             lapses,

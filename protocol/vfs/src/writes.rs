@@ -10,6 +10,7 @@
 //! | `closes` | Which writes no `close` may follow. |
 //! | `holes` | Keeping a new hole out of the pages until its caller has cleared them. |
 //! | `pauses` | Taking the inode's lock, so that a token goes between two calls. |
+//! | `shares` | Bounding the memory of writes that wait. |
 //! | `stores`, `originals` | Stores to mappings, and what their pages held before. |
 //! | `partings` | Dropping what can be dropped, while dirty pages wait for another machine. |
 //! | `witnesses` | Noticing direct input that has gone into a dropped page. |
@@ -20,18 +21,17 @@ mod holes;
 mod originals;
 mod partings;
 mod pauses;
+mod shares;
 mod stores;
 mod witnesses;
 
 use std::cell::RefCell;
-use std::collections::BTreeMap;
 use std::ops::Range;
 use std::pin::pin;
 use std::rc::Rc;
 use std::time::Duration;
 
 use futures::future::{Either, select};
-use larkfs_base::Bytes;
 use larkfs_fs::{Attr, Handle, LockFamily, LockOwner, Place, Revocation, Saving, SetAttr, WriteMode};
 use larkfs_host::{Budget, Permit};
 use larkfs_map::Quotas;
@@ -43,6 +43,8 @@ pub use self::holes::AllocateMode;
 use self::holes::Clearing;
 use self::originals::Originals;
 use self::pauses::Pauses;
+pub(crate) use self::shares::Shares;
+pub use self::shares::{Payload, UNCOUNTED_BYTES_MAX, UNSPILLED_BYTES_MAX};
 use self::stores::Stores;
 use self::witnesses::Witnesses;
 use crate::error::{Error, Result};
@@ -84,29 +86,6 @@ pub(crate) struct Writing {
     pub witnesses: Witnesses,
 }
 
-/// The bytes of each user's unanswered writes. The node cannot leave them in the kernel, whose one queue would stop.
-#[derive(Default)]
-pub(crate) struct WaitingWrites(RefCell<BTreeMap<u32, u64>>);
-
-impl WaitingWrites {
-    const BYTES_PER_USER_MAX: u64 = 512 << 20;
-    /// A write that is no longer than this takes less memory than its thread does.
-    const UNCOUNTED_BYTES_MAX: u64 = 16 << 10;
-
-    fn count(&self, account: u32, bytes: u64) -> Result<Option<impl Drop>> {
-        if bytes <= Self::UNCOUNTED_BYTES_MAX {
-            return Ok(None);
-        }
-        match self.0.borrow_mut().entry(account).or_default() {
-            sum if *sum >= Self::BYTES_PER_USER_MAX => return Err(Error::OutOfMemory),
-            sum => *sum += bytes,
-        }
-        Ok(Some(scopeguard::guard((), move |()| {
-            _ = self.0.borrow_mut().entry(account).and_modify(|sum| *sum -= bytes)
-        })))
-    }
-}
-
 /// Lets one task go at a time, in the order of asking.
 struct Turns(Budget);
 
@@ -123,14 +102,14 @@ impl Turns {
 }
 
 impl Vfs {
-    /// Takes all of `data` or none. That is kept as it is, so it should own no more memory than it shows.
+    /// Takes all of `data` or none.
     pub async fn write(
         &self,
         origin: Origin,
         vnode: Vnode,
         fh: Fh,
         offset: u64,
-        data: Bytes,
+        data: Payload,
         flags: WriteFlags,
     ) -> Result<()> {
         let (pages, len) = (self.pages.of(vnode).ok_or(Error::Unusable)?, data.len() as u64);
@@ -144,7 +123,7 @@ impl Vfs {
         let (mut stale, mut _overwriting) = (is_cached.then(|| aim.clone()), None);
         let mut _growing = None;
         let written = async {
-            let _counted = self.waiting_writes.count(self.kernel.account(origin.uid), len)?;
+            let (data, _share) = self.admit(origin.uid, data).await?;
             self.check_quota_above(vnode, Quotas::OPEN_FILE_GRACE).await?;
             let handle = self.handle_for_change(&pages, fh).await?;
             if is_cached {
@@ -197,10 +176,6 @@ impl Vfs {
             Ok(())
         }
         .await;
-        // Its bytes would stay in memory for as long as it waited for the sweep. The kernel distrusts its pages by itself.
-        if written == Err(Error::OutOfMemory) && !pages.may_have_stores() {
-            return written;
-        }
         let grows = written.is_ok() && aim.end > *self.kernel_sizes(vnode).start();
         let has_lowered =
             written.is_ok() && self.is_too_long(&pages) && Box::pin(self.lower_amid_write(&pages)).await;

@@ -4,6 +4,8 @@ A thread has one request at a time, of at most 1 MiB, so it takes over 500 of th
 With `sendfile`, one such call is then made too, and is the only one that is judged.
 With `old_kernel`, the nodes cannot raise the limit on a request's pages, and some calls append a record that the kernel splits.
 That needs a mount namespace of its own.
+With `paused`, the writers' own node is paused instead, and what it shares with its keeper counts as its memory.
+With `full_disk`, `/var/tmp` has no room.
 With `refusable`, the calls beyond the first 512 may give `ENOMEM` or a short count, if the file then has just what they have reported.
 Exits 1 if a call gives `ENOMEM`, is short or writes other bytes, or if the node has grown beyond the share.
 """
@@ -12,6 +14,7 @@ from pathlib import Path
 from common import each, judge, run, say
 
 THREADS, MIB = 800, 1 << 20
+AWAY = (0,) if "paused" in sys.argv else (1, 2)
 LIMIT = "/proc/sys/fs/fuse/max_pages_limit"
 DATA = memoryview(os.urandom(3 * MIB))
 CALLS = [os.write, lambda file, data: os.pwrite(file, data, 1), lambda file, data: os.writev(file, [data[:70001], b"", data[70001:]]),
@@ -58,18 +61,22 @@ def case(cluster):
         return file
     resource.setrlimit(resource.RLIMIT_NOFILE, [resource.getrlimit(resource.RLIMIT_NOFILE)[1]] * 2)
     *files, last = each(create, range(THREADS + 1), 8)
-    [cluster.processes[other].send_signal(signal.SIGSTOP) for other in (1, 2)]
+    [cluster.processes[other].send_signal(signal.SIGSTOP) for other in AWAY]
     threading.stack_size(1 << 18)
     faults, refused = [], []
     threads = [start(lambda it=it: write(*it)) for it in enumerate(files)]
-    time.sleep(1)
+    time.sleep(6 if "paused" in sys.argv else 1)
     if "sendfile" in sys.argv:
         faults.clear(), os.write(source := os.memfd_create("source"), DATA)
         start(lambda: os.sendfile(last, source, 0, MIB)).join(5)
         say(f"sendfile gave {faults}")
         return bool(faults)
     most = int(Path(f"/proc/{cluster.processes[0].pid}/status").read_text().split("VmHWM:")[1].split()[0]) >> 10
-    [cluster.processes[other].send_signal(signal.SIGCONT) for other in (1, 2)]
+    if "paused" in sys.argv:
+        descriptors = Path(f"/proc/{cluster.processes[0].pid}/fd").iterdir()
+        most += next(it for it in descriptors if "memfd:larkfs-mount" in os.readlink(it)).stat().st_blocks >> 11
+        faults += ["too much memory"] * (most > 512)
+    [cluster.processes[other].send_signal(signal.SIGCONT) for other in AWAY]
     [thread.join() for thread in threads]
     say(f"the node had {most} MiB while they waited, and {len(faults)} of {THREADS} writes gave {sorted(set(faults))}; {len(refused)} were refused")
     return bool(faults) or len(refused) > THREADS - 512 or most > 1000
@@ -77,4 +84,6 @@ def case(cluster):
 
 if "old_kernel" in sys.argv and os.path.exists(LIMIT):
     assert run("mount", "--bind", "-o", "ro", LIMIT, LIMIT)[0] == 0
+if "full_disk" in sys.argv:
+    assert run("mount", "-t", "tmpfs", "-o", "size=4k", "full", "/var/tmp")[0] == 0
 judge(case, 3, "--capacity", "2GiB")

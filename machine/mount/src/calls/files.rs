@@ -1,6 +1,8 @@
 //! Requests that open files, and that use them.
 
-use larkfs_vfs::{AccessMode, AllocateMode, Fh, Load, OpenFlags, Origin, ReadInto, Seek, WriteFlags};
+use larkfs_vfs::{
+    AccessMode, AllocateMode, Fh, Load, OpenFlags, Origin, Payload, ReadInto, Seek, WriteFlags,
+};
 use rustix::io::Errno;
 
 use super::records::new_node;
@@ -48,18 +50,21 @@ impl Calls {
     pub(super) async fn write(&self, origin: Origin, mut request: Request) -> Result<Reply> {
         let (vnode, is_write_back) = (request.vnode(), request.is_write_back());
         let WriteIn { fh, offset, size, write_flags, flags, .. } = request.record()?;
-        let (data, OpenFlags { append, sync, .. }) = (request.bytes(size as usize)?, open_flags(flags));
+        let OpenFlags { append, sync, .. } = open_flags(flags);
         let flags = WriteFlags {
             direct: write_flags & abi::WRITE_LOCKOWNER != 0,
             append,
             sync,
             clears_set_ids: write_flags & abi::WRITE_KILL_SUIDGID != 0,
         };
-        match is_write_back {
-            true => self.vfs.write_back(vnode, Fh(fh), offset, data).await?,
-            false => self.vfs.write(origin, vnode, Fh(fh), offset, data, flags).await?,
-        }
-        if !is_write_back {
+        if is_write_back {
+            self.vfs.write_back(vnode, Fh(fh), offset, request.bytes(size as usize)?).await?;
+        } else {
+            let data = match request.spilled {
+                Some(spilled) => self.link.spilled_by_keeper(spilled),
+                None => Payload::InMemory(request.bytes(size as usize)?),
+            };
+            self.vfs.write(origin, vnode, Fh(fh), offset, data, flags).await?;
             self.vfs.count(origin, vnode, Load { written_bytes: size.into(), ..Load::default() });
         }
         Ok(Reply::of(&Size { size, padding: 0 }))

@@ -5,16 +5,19 @@
 
 use std::collections::BTreeMap;
 use std::os::fd::AsFd;
-use std::process;
+use std::sync::Arc;
 use std::sync::atomic::Ordering::SeqCst;
+use std::time::Duration;
+use std::{process, thread};
 
 use larkfs_base::Instant;
 use larkfs_runtime::now;
-use larkfs_vfs::{Fh, OpenReply, Vnode};
+use larkfs_vfs::{Fh, OpenReply, UNSPILLED_BYTES_MAX, Vnode};
 use rustix::io::Errno;
 
 use super::LOOK_INTERVAL;
 use super::root::write_pages;
+use super::spiller::Spiller;
 use super::sweep::Sweep;
 use crate::connection::Connection;
 use crate::linux::caches;
@@ -23,8 +26,10 @@ use crate::shared::{Holder, Slot};
 use crate::wire::abi::{Attr, AttrOut, HandleIn, LkIn, OpenOut, SetattrIn, op, set};
 use crate::wire::{Reply, Request};
 
-/// A user can have a write waiting for each of thousands of threads. The node takes the spool at once, on top of its own share.
-const SPOOLED_BYTES_PER_USER_MAX: usize = 256 << 20;
+/// A user can have a write waiting for each of thousands of threads. Beyond this they go to the disk.
+const SPILLING_FROM_BYTES: usize = 32 << 20;
+/// About what the disk takes for a few writes.
+const SPILLING_PAUSE: Duration = Duration::from_millis(5);
 const REQUESTS_PER_ROUND_MAX: usize = 256;
 
 pub(super) struct StandIn<'a> {
@@ -34,17 +39,22 @@ pub(super) struct StandIn<'a> {
     next_look: Instant,
     /// The last lapse that has met a dirty page.
     dirty_lapse: u64,
+    spiller: Spiller,
+    /// Of the long writes in the spool.
+    unspilled_bytes: usize,
 }
 
 impl StandIn<'_> {
-    pub fn new(connection: &Connection) -> StandIn<'_> {
-        StandIn {
+    pub fn new(connection: &Arc<Connection>) -> std::io::Result<StandIn<'_>> {
+        Ok(StandIn {
             connection,
             me: Holder::Keeper(process::id()),
             buffer: Vec::new(),
             next_look: now(),
             dirty_lapse: 0,
-        }
+            spiller: Spiller::start(connection.clone())?,
+            unspilled_bytes: 0,
+        })
     }
 
     /// Returns whether it could take further requests.
@@ -61,7 +71,7 @@ impl StandIn<'_> {
         let mut exceeds_share = |request: &Request| {
             let bytes = waiting_bytes.entry(request.header.uid).or_insert(0);
             *bytes += request.header.len as usize;
-            *bytes > SPOOLED_BYTES_PER_USER_MAX && request.header.opcode == op::WRITE
+            *bytes > UNSPILLED_BYTES_MAX
         };
         for slot in shared.slots.in_use().filter(|slot| !slot.is_answered()) {
             let Some(request) = slot.request() else { continue };
@@ -73,13 +83,18 @@ impl StandIn<'_> {
                 continue;
             } else if now() >= shared.refusing_from.get() || closes_own_file(&request) {
                 self.refuse(slot, &request, Errno::NOTCONN);
-            } else if exceeds_share(&request) && slot.is_untouched() {
+            } else if request.is_long_write()
+                && slot.is_untouched()
+                && !slot.is_spilled()
+                && exceeds_share(&request)
+            {
                 self.refuse(slot, &request, Errno::NOMEM);
             } else if looks && is_forsaken(&request) || slot.is_untouched() && is_in_the_way(&request, sweep)
             {
                 self.refuse(slot, &request, Errno::INTR);
             }
         }
+        self.unspilled_bytes = waiting_bytes.values().sum();
         // A file's first becomes its anchor.
         write_backs.sort_by_key(|(_, request)| request.header.len);
         write_backs.iter().for_each(|(slot, request)| self.answer_write_back(slot, request, sweep));
@@ -107,6 +122,17 @@ impl StandIn<'_> {
                 return received.is_ok();
             }
             nodes_bell.ring();
+            if slot.request().is_some_and(|it| it.is_long_write()) {
+                self.unspilled_bytes += self.buffer.len();
+                if self.unspilled_bytes > SPILLING_FROM_BYTES {
+                    self.spiller.add(slot);
+                    // Once nothing is urgent, the rest can stay in the kernel for a moment.
+                    if self.spiller.is_behind() && shared.is_swept() {
+                        thread::sleep(SPILLING_PAUSE);
+                        break;
+                    }
+                }
+            }
         }
         true
     }

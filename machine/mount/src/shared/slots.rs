@@ -12,11 +12,11 @@ use std::sync::atomic::Ordering::{Relaxed, SeqCst};
 use std::sync::atomic::{AtomicU32, AtomicU64, AtomicUsize};
 use std::{iter, ptr};
 
-use rustix::fs::{FallocateFlags, fallocate};
 use zerocopy::IntoBytes;
 
 use super::Shared;
-use crate::wire::abi::InHeader;
+use crate::spill::{SpillFile, Spilled, punch};
+use crate::wire::abi::{InHeader, WriteIn};
 use crate::wire::{Head, REQUEST_BYTES_MAX, ReplyHeader, Request};
 
 /// Twice as many as the kernel sends in the background.
@@ -25,6 +25,7 @@ const SLOTS_MAX: usize = 1 << 17;
 const IS_UNTOUCHED: u32 = 1 << 0;
 const IS_BEING_FILLED: u32 = 1 << 1;
 const IS_ADMITTED: u32 = 1 << 2;
+const IS_SPILLED: u32 = 1 << 3;
 
 #[derive(Clone, Copy, PartialEq, Eq)]
 pub(crate) enum Holder {
@@ -74,6 +75,8 @@ pub(crate) struct Slot {
     flags: AtomicU32,
     /// The number of the last request here that the keeper has answered.
     answered: AtomicU64,
+    /// Of its bytes, if they have been spilled.
+    checksum: AtomicU64,
     pub reply: ReplyHeader,
     pub head: Head,
 }
@@ -155,16 +158,41 @@ impl Slots {
 
     /// All of a request that nobody had begun to carry out. From now on somebody may have.
     pub fn take_whole(&self, slot: &Slot, memory: &File) -> Option<Request> {
-        let request =
+        let mut request =
             slot.request().filter(|_| slot.flags.fetch_and(!IS_UNTOUCHED, SeqCst) & IS_UNTOUCHED != 0)?;
-        if request.header.len as usize <= size_of::<Head>() {
-            return Some(request);
+        if slot.is_spilled() {
+            let (len, checksum) = (request.peek::<WriteIn>()?.size as usize, slot.checksum.load(SeqCst));
+            request.spilled = Some(Spilled { number: slot.sequence()?, len, checksum });
+        } else if request.header.len as usize > size_of::<Head>() {
+            let whole = self.read_overflow(slot, request.header, memory);
+            punch(memory, self.overflow(slot), REQUEST_BYTES_MAX);
+            return whole;
         }
-        let (mut bytes, at) = (vec![0; request.header.len as usize], self.overflow(slot));
-        let read = memory.read_exact_at(&mut bytes, at);
-        let hole = FallocateFlags::PUNCH_HOLE | FallocateFlags::KEEP_SIZE;
-        let _or_it_is_used_again = fallocate(memory, hole, at, REQUEST_BYTES_MAX as u64);
-        read.ok().and_then(|()| Request::parse(bytes.into()).ok())
+        Some(request)
+    }
+
+    /// Moves the bytes of a long write from `memory` to the disk, unless the node takes it first.
+    pub fn spill(&self, slot: &Slot, by: Holder, memory: &File, disk: &SpillFile) -> Option<()> {
+        let number = slot.sequence()?;
+        let header = slot.request().filter(|it| it.is_long_write() && slot.is_untouched())?.header;
+        let mut whole =
+            self.read_overflow(slot, header, memory).filter(|it| it.header.unique == header.unique)?;
+        let len = whole.record::<WriteIn>().ok()?.size as usize;
+        let spilled = disk.put(number, &whole.bytes(len).ok()?)?;
+        slot.pass(Holder::Spool, by).then(|| {
+            if slot.is_untouched() && slot.sequence() == Some(number) {
+                slot.checksum.store(spilled.checksum, SeqCst);
+                slot.flags.fetch_or(IS_SPILLED, SeqCst);
+                punch(memory, self.overflow(slot), REQUEST_BYTES_MAX);
+            }
+            self.spool(slot, by);
+        })
+    }
+
+    fn read_overflow(&self, slot: &Slot, header: InHeader, memory: &File) -> Option<Request> {
+        let mut bytes = vec![0; header.len as usize];
+        memory.read_exact_at(&mut bytes, self.overflow(slot)).ok()?;
+        Request::parse(bytes.into()).ok()
     }
 
     fn overflow(&self, slot: &Slot) -> u64 {
@@ -199,6 +227,10 @@ impl Slot {
 
     pub fn is_untouched(&self) -> bool {
         self.flags.load(SeqCst) & IS_UNTOUCHED != 0
+    }
+
+    pub fn is_spilled(&self) -> bool {
+        self.flags.load(SeqCst) & IS_SPILLED != 0
     }
 
     pub fn is_admitted(&self) -> bool {

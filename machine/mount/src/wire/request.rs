@@ -1,12 +1,13 @@
 //! One request, whose arguments are taken from the front in the order in which the kernel put them.
 
 use larkfs_base::{Bytes, MIB};
-use larkfs_vfs::Vnode;
+use larkfs_vfs::{UNCOUNTED_BYTES_MAX, Vnode};
 use rustix::io::{Errno, Result};
 use zerocopy::FromBytes;
 
 use super::Reply;
 use super::abi::{self, InHeader, ReadIn, Size, WriteIn, op};
+use crate::spill::Spilled;
 
 /// The kernel's own limit, unless an administrator has raised it.
 pub(crate) const WRITE_BYTES_MAX: usize = MIB;
@@ -16,6 +17,8 @@ pub(crate) const REQUEST_BYTES_MAX: usize = WRITE_BYTES_MAX + 4096;
 pub(crate) struct Request {
     pub header: InHeader,
     arguments: Bytes,
+    /// For a `WRITE` whose bytes are not among its arguments.
+    pub spilled: Option<Spilled>,
 }
 
 impl Request {
@@ -31,9 +34,25 @@ impl Request {
     }
 
     pub fn parse(arguments: Bytes) -> Result<Request> {
-        let mut request = Request { header: InHeader::default(), arguments };
+        let mut request = Request { header: InHeader::default(), arguments, spilled: None };
         request.header = request.record()?;
         Ok(request)
+    }
+
+    /// Returns all of it. This copy of a long `WRITE` then lacks the bytes, so that it keeps none in memory.
+    pub fn hand_over(&mut self) -> Request {
+        let whole = self.clone();
+        if self.is_long_write() {
+            self.arguments = Bytes::copy_from_slice(&self.arguments[..size_of::<WriteIn>()]);
+        }
+        whole
+    }
+
+    /// Whether it counts towards its user's share of memory.
+    pub fn is_long_write(&self) -> bool {
+        self.header.opcode == op::WRITE
+            && self.peek().is_some_and(|write: WriteIn| write.size as usize > UNCOUNTED_BYTES_MAX)
+            && !self.is_write_back()
     }
 
     pub fn vnode(&self) -> Vnode {
