@@ -1269,3 +1269,4 @@ Whoever gave a verdict here did not write the change.
 | `sim --routine` | New. After its first run on 97 nodes, it waits for the queues of locks to empty for as long as calls keep ending, and then the usual two minutes (turns.md). | Sound. The wait ends once no call ends, and the limit on each call stays. |
 | `users_store_on_a_full_cluster.py` | It opens its temporary directory to its two users, who could not reach the mount. | Sound, and stricter. |
 | `punch_behind_waiting_fills.py punches` (H19) | On the new mount, `with_the_usual_room` replaces it: the same load, without setting `max_background` to 1. With that setting the new mount still hangs. | Accepted. The mount allows 65,535 requests, and has no setting that lowers that. |
+| `writes_beyond_a_share.py` | Plain, `old_kernel` and `sendfile` are unchanged, and now `fixed`. `refusable` runs with a full `/var/tmp`, without which nothing is refused. `paused` is new, and with `full_disk` shows what is left of S8. | Not yet judged. |

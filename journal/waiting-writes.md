@@ -25,10 +25,12 @@ A user's share is now 128 MiB (`vfs/writes/shares.rs`). A write beyond it waits 
 |---|---|---|
 | 800 threads, with the cluster out of reach | Up to 50 are refused. | None is, and the node has 258 to 281 MiB. |
 | 1,300 threads | 695 to 965 MiB, and `ENOMEM` | 359 MiB, and no error |
-| 800 threads on a node that is paused | All beyond 256 are refused, by the code. | None is. The node and the shared memory have 79 MiB. |
-| 800 threads, and `/var/tmp` is full | | 113 are refused, and each file has just what its call has reported. |
+| 800 threads that append, on a node that is paused | All beyond 256 are refused, by the code. | None is. The node and the shared memory have 74 MiB. |
+| 800 threads, and `/var/tmp` is full | | 53 to 113 are refused, or 416 on a paused node, and each file has just what its call has reported. |
 
 A write within its share costs one more allocation, if it is over 16 KiB.
+
+**Wrong guess: that any write on a paused node reaches the keeper.** The first form of that case passed even with a full disk, since only its 200 appends had sent their bytes. A cached write first waits for another request.
 
 ## What is left
 A write is still refused if its user has 384 MiB more that the local disk has not taken. If `/var/tmp` is a `tmpfs`, spilled bytes take memory up to that file system's size.

@@ -5,6 +5,7 @@ With `sendfile`, one such call is then made too, and is the only one that is jud
 With `old_kernel`, the nodes cannot raise the limit on a request's pages, and some calls append a record that the kernel splits.
 That needs a mount namespace of its own.
 With `paused`, the writers' own node is paused instead, and what it shares with its keeper counts as its memory.
+All of them then append, since any other write would wait for an earlier request, with its bytes still in its program.
 With `full_disk`, `/var/tmp` has no room.
 With `refusable`, the calls beyond the first 512 may give `ENOMEM` or a short count, if the file then has just what they have reported.
 Exits 1 if a call gives `ENOMEM`, is short or writes other bytes, or if the node has grown beyond the share.
@@ -56,7 +57,7 @@ def case(cluster):
         return thread
 
     def create(number):
-        file = os.open(f"{cluster.mounts[0]}/{number}", os.O_WRONLY | os.O_CREAT | os.O_APPEND * (number % 8 in (2, 4)))
+        file = os.open(f"{cluster.mounts[0]}/{number}", os.O_WRONLY | os.O_CREAT | os.O_APPEND * (number % 8 in (2, 4) or "paused" in sys.argv))
         os.write(file, b"."), os.fsync(file)
         return file
     resource.setrlimit(resource.RLIMIT_NOFILE, [resource.getrlimit(resource.RLIMIT_NOFILE)[1]] * 2)
