@@ -46,6 +46,11 @@ def run_peak(words, cpu_seconds, events={}):
         return json.load(output), (after - before) / max(ended - began, 1e-9)
 
 
+def encounters(figures: dict) -> dict[str, list[float]]:
+    """The median and the slowest of a peak's saves that met its victim, by the victim's role."""
+    return {role: [round(it["p50_s"], 3), round(it["max_s"], 3)] for role, it in figures["fault"]["encounters"].items()}
+
+
 def report(figures):
     rounded = {name: round(value, 3) if isinstance(value, float) else value for name, value in figures.items()}
     print(json.dumps(rounded), flush=True)

@@ -12,7 +12,7 @@ from steps import clock, main
 # Parts of the standard library stand in for a studio's own tools.
 PACKAGES = "asyncio concurrent email html http json logging multiprocessing unittest wsgiref xml"
 DEEP = Path("show/sequence/shot/lighting/take/cache")
-STATS = 1_000_000
+STATS = 100_000
 
 
 def modules(directory: Path) -> list[str]:
@@ -50,7 +50,6 @@ def save_path(directory: Path) -> str:
 
 
 def load_path(directory: Path) -> str:
-    """A million calls, so its seconds are one call's microseconds."""
     path = bytes(directory / DEEP / "frame")
     with clock():
         return str(sum(os.stat(path).st_size for _ in range(STATS)))

@@ -65,6 +65,22 @@ fn the_peak_saves_in_every_way_reads_scenes_and_outlasts_its_packs_unless_it_is_
 }
 
 #[test]
+fn each_surviving_artist_meets_the_victim_in_each_of_its_roles() {
+    let dir = tempfile::tempdir().unwrap();
+    let (mount, victim) = (dir.path().join("mount"), dir.path().join("victim"));
+    fs::create_dir(&mount).unwrap();
+    std::os::unix::fs::symlink(&mount, &victim).unwrap();
+    let mut command = Command::new(env!("CARGO_BIN_EXE_larkfs-lab"));
+    command.arg("bench").args(SMALL_PEAK.split(' ')).args(["--json", "--fault-at=1", "--fault-command=true"]);
+    let output = command.arg("--victim").arg(&victim).args([&mount; 9]).arg(&victim).output().unwrap();
+    let report: Value = serde_json::from_slice(&output.stdout).unwrap();
+    assert!(report["ok"] == true, "{report}");
+    for role in ["stranger", "lister", "reader", "manager"] {
+        assert_eq!(report["fault"]["encounters"][role]["count"], 2, "{role}");
+    }
+}
+
+#[test]
 fn every_way_of_saving_and_reading_works_on_a_local_disk() {
     let (ok, report) = bench("calls", "calls --save-size 100001 --read-size 3000001 --rounds 1", &[], 2);
     assert!(ok && report["warm_mb_s"].as_object().unwrap().len() == 4, "{report}");

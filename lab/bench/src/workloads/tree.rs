@@ -1,7 +1,9 @@
 //! A scene of many tiny layers. One mount walks and reads the tree; another opens the layers by name,
-//! in no order, behind search paths that miss. Each does so cold, and then again.
+//! in no order, behind search paths that miss. Each does so cold, and then again. Last comes a storm,
+//! in which all further mounts open the layers at once, as renders do.
 
 use std::collections::BTreeMap;
+use std::num::NonZeroUsize;
 use std::path::{Path, PathBuf};
 use std::process::Command;
 use std::sync::Arc;
@@ -15,12 +17,12 @@ use crate::crew::{Crew, alone};
 use crate::data::Content;
 use crate::report::Report;
 use crate::scratch::Scratch;
+use crate::stats::Latency;
 use crate::{Error, Result};
 
 const MEDIAN_BYTES: f64 = 213.0;
 /// Sizes are log-normal. With this spread, 3% of the files are over 4 KiB and 1 in 10,000 over 80 KB.
 const SIZE_SIGMA: f64 = 1.6;
-const FILES_PER_DIR: usize = 20;
 const DIRS_PER_DIR: usize = 6;
 const SEARCH_PATHS: [&str; 2] = ["shot", "sequence"];
 const BUILDERS: usize = 8;
@@ -29,6 +31,8 @@ const BUILDERS: usize = 8;
 pub struct Options {
     #[arg(long, default_value_t = 5000)]
     pub files: usize,
+    #[arg(long, default_value = "20")]
+    pub files_per_dir: NonZeroUsize,
     // It counts what a pass sends, and gains nothing itself. It is off because the command depends on the
     // file system. Give it to see whether a repeated walk asks anybody, as journal/small-files.md did.
     /// A shell command that prints a running count, such as of packets sent, for the mount in $1.
@@ -45,7 +49,8 @@ struct Figures {
     second_walk_s: f64,
     cold_search_s: f64,
     second_search_s: f64,
-    /// In the order above, and then idle.
+    storm: Latency,
+    /// For each walk and search, and then idle.
     counted: Vec<u64>,
 }
 
@@ -57,7 +62,7 @@ pub fn run(options: &Options, mounts: &[PathBuf]) -> Result<Report> {
     }
     let scratch = Scratch::create(mounts, 0)?;
     let mut dirs = vec![scratch.make_dir(0, "assets".into())?];
-    for dir in 1..options.files.div_ceil(FILES_PER_DIR) {
+    for dir in 1..options.files.div_ceil(options.files_per_dir.get()) {
         dirs.push(scratch.make_dir(0, format!("{}/d{dir}", dirs[(dir - 1) / DIRS_PER_DIR]))?);
     }
     for path in SEARCH_PATHS {
@@ -84,9 +89,23 @@ pub fn run(options: &Options, mounts: &[PathBuf]) -> Result<Report> {
             Ok(())
         })?;
     }
+    let mut renders = Crew::default();
+    for mount in 3..mounts.len() {
+        let layers = layers.clone();
+        renders.spawn(scratch.dir(mount), move |client| _ = client.task("open", || search(client, &layers)));
+    }
+    let storm = Latency::of(renders.succeed()?);
     let (files, directories) = (options.files, dirs.len());
-    let figures =
-        Figures { files, directories, cold_walk_s, second_walk_s, cold_search_s, second_search_s, counted };
+    let figures = Figures {
+        files,
+        directories,
+        cold_walk_s,
+        second_walk_s,
+        cold_search_s,
+        second_search_s,
+        storm,
+        counted,
+    };
     Ok(Report::new("tree", &figures, &[]))
 }
 
@@ -172,6 +191,9 @@ impl fmt::Display for Figures {
         writeln!(f, "{} files in {} directories\n          cold s   again s", self.files, self.directories)?;
         writeln!(f, "walk  {:10.3}{:10.3}", self.cold_walk_s, self.second_walk_s)?;
         writeln!(f, "search{:10.3}{:10.3}", self.cold_search_s, self.second_search_s)?;
+        if self.storm.count > 0 {
+            writeln!(f, "storm {:10.3}, for the slowest of {}", self.storm.max_s, self.storm.count)?;
+        }
         match self.counted.as_slice() {
             [passes @ .., idle] => writeln!(f, "counted: {passes:?}, and {idle} while idle"),
             [] => Ok(()),

@@ -13,8 +13,8 @@ use serde::{Deserialize, Serialize};
 
 use super::artist::save_first_versions;
 use super::figures::Figures;
-use super::scenes::{self, Contents, Scenes, read_ledger};
-use super::{Options, Shape, failures_of_reading_back, fresh_packs, render};
+use super::scenes::{self, Contents, Scenes, directory_name, read_ledger};
+use super::{Options, Shape, browser, failures_of_reading_back, fresh_packs, render};
 use crate::crew::{Crew, Outcome, alone};
 use crate::pack::{Pack, make_dirs, publish_share};
 use crate::report::Report;
@@ -53,7 +53,7 @@ pub struct Apart {
 #[derive(Serialize, Deserialize)]
 #[serde(bound(deserialize = "'de: 'static"))]
 struct Done {
-    outcome: Option<Outcome>,
+    outcomes: Vec<Outcome>,
     scenes: Contents,
 }
 
@@ -91,11 +91,14 @@ pub fn run(options: &Options, part: usize, mounts: &[PathBuf]) -> Result<Report>
     } else if shape.writers.contains(&part) {
         let scenes = scenes.clone();
         crew.spawn(dir.clone(), move |client| habits.work(client, part, &scenes, &its_shape));
+        if !shape.plain {
+            let shape = shape.clone();
+            crew.spawn(dir.clone(), move |client| browser::work(client, &shape));
+        }
     } else {
         sleep(Duration::from_secs(shape.seconds.into()));
     }
-    let outcome = crew.finish(|_| false).pop();
-    let done = Done { outcome, scenes: scenes.contents() };
+    let done = Done { outcomes: crew.finish(|_| false), scenes: scenes.contents() };
     write_note(&dir, &format!("done-{part}"), &done)?;
     // Reading back would take links and processors from those that are still at work.
     if part == 0 {
@@ -118,7 +121,7 @@ fn prepare(options: &Options, shape: &Shape, part: usize, dir: &Path) -> Result<
         let make =
             |path: PathBuf| fs::create_dir(&path).map_err(|error| Error::Call { call: "mkdir", path, error });
         make(dir.into())?;
-        shape.writers.clone().try_for_each(|writer| make(dir.join(format!("artist-{writer}"))))?;
+        shape.writers.clone().try_for_each(|writer| make(dir.join(directory_name(writer))))?;
         make_dirs(&packs[1..], dir)?;
         write_note(dir, "packs", &packs)?;
     }
@@ -176,9 +179,9 @@ fn read_back(dir: &Path, writers: impl IntoIterator<Item = (usize, Contents)>) -
 fn gather(options: &Options, shape: Shape, dir: &Path) -> Result<Report> {
     let (mut outcomes, mut failures) = (Vec::new(), Vec::new());
     for part in survivors(options) {
-        let Done { outcome, .. } = read_note(dir, &format!("done-{part}"))?;
-        failures.extend(outcome.iter().flat_map(Outcome::failures).map(|why| format!("part {part}, {why}")));
-        outcomes.extend(outcome);
+        let Done { outcomes: its, .. } = read_note(dir, &format!("done-{part}"))?;
+        failures.extend(its.iter().flat_map(Outcome::failures).map(|why| format!("part {part}, {why}")));
+        outcomes.extend(its);
         failures.extend(read_note::<Vec<String>>(dir, &format!("checked-{part}"))?);
     }
     let fault_at_s = options.fault.fault_at.map(|at| at.as_secs_f64());

@@ -6,6 +6,8 @@ use std::path::PathBuf;
 
 use serde::Serialize;
 
+use super::browser::BROWSE;
+use super::encounters::Role;
 use super::{LOAD, LOAD_SCENE, Shape};
 use crate::client::{CallTimes, Span};
 use crate::crew::Outcome;
@@ -31,6 +33,8 @@ pub struct Figures {
     first_pack_load: Latency,
     /// Finding an artist's newest scene, and reading it.
     scene_load: Latency,
+    /// Listing a directory in which an artist is saving, with each entry's attributes.
+    browse: Latency,
     save_p99_to_wire: Option<f64>,
     pack_load_p99_to_wire: Option<f64>,
     /// Bytes that were new to their node, within the run's seconds.
@@ -57,6 +61,8 @@ struct AroundFault {
     pack_load_otherwise: Latency,
     /// By mount, so that those who needed the victim can be told from the rest.
     slowest_save_after_s: BTreeMap<PathBuf, f64>,
+    /// The saves that were made to meet the victim, by its role. They count in no other figure of saves.
+    encounters: BTreeMap<&'static str, Latency>,
     /// From 5 s after the fault until time was up.
     settled_mb_s: Option<f64>,
 }
@@ -113,6 +119,11 @@ impl Figures {
                 save_otherwise: waits(&|task| is_save(task) && !after(task)),
                 pack_load_otherwise: waits(&|task| is_load(task) && !after(task)),
                 slowest_save_after_s: spared.iter().filter_map(slowest_save).collect(),
+                encounters: Role::ALL
+                    .iter()
+                    .map(|role| (role.name(), waits(&|task| task.what == role.name())))
+                    .filter(|(_, latency)| latency.count > 0)
+                    .collect(),
                 settled_mb_s: (settled < end).then(|| rate(settled, total)),
             }
         });
@@ -127,6 +138,7 @@ impl Figures {
             save,
             save_by_way: ways.into_iter().map(|way| (way, waits(&|task| task.what == way))).collect(),
             scene_load: waits(&|task| task.what == LOAD_SCENE),
+            browse: waits(&|task| task.what == BROWSE),
             reread_mb: megabytes(spared.iter().filter_map(|outcome| outcome.log.reread_bytes).sum()),
             save_calls_s: mean_calls(spared, 0.0),
             slowest_hundredth_calls_s: mean_calls(spared, save.p99_s),
@@ -234,12 +246,16 @@ impl fmt::Display for Figures {
         row("pack load", self.pack_load, self.pack_load_p99_to_wire)?;
         if self.scene_load.count > 0 {
             row("scene load", self.scene_load, None)?;
+            row("browse", self.browse, None)?;
         }
         if let Some(fault) = &self.fault {
             row("save, 10 s after fault", fault.save_after, None)?;
             row("save, otherwise", fault.save_otherwise, None)?;
             row("load, 10 s after fault", fault.pack_load_after, None)?;
             row("load, otherwise", fault.pack_load_otherwise, None)?;
+            for (role, &latency) in &fault.encounters {
+                row(&format!("save, dead {role}"), latency, None)?;
+            }
             if let Some(rate) = fault.settled_mb_s {
                 writeln!(f, "from {FAILOVER_S} s after the fault at {} s: {rate:.1} MB/s", fault.at_s)?;
             }

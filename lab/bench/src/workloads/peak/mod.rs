@@ -1,26 +1,30 @@
 //! The studio's peak: of every 12 nodes, 8 load packs that are new to them, 3 save scenes and 1 is idle.
 //!
 //! Artists save and renders read with the calls that real programs make: see [`crate::saving`] and [`crate::reading`].
+//! Renders also read fresh scenes, and each artist has a file [`browser`] open. With a victim, there are [`encounters`].
 //!
 //! Everyone works back to back until time is up; what is in flight then finishes, and is timed.
 //! Afterwards each writer's last saves are read back through another mount.
 
 mod apart;
 mod artist;
+mod browser;
+mod encounters;
 mod figures;
 mod render;
 mod scenes;
 
 use std::ops::Range;
 use std::path::PathBuf;
-use std::sync::Arc;
+use std::sync::{Arc, OnceLock};
 use std::thread;
 use std::time::Duration;
 
 use serde::Serialize;
 
 use self::artist::save_first_versions;
-use self::scenes::Scenes;
+use self::encounters::Encounters;
+use self::scenes::{Scenes, directory_name};
 use crate::crew::{Crew, Outcome, alone};
 use crate::fault::{self, Armed};
 use crate::pack::{Pack, publish};
@@ -46,7 +50,7 @@ pub struct Options {
     // with `--shared-setup`, the p99 of saves was 1.7 to 1.9 times wire time, against 5.4 to 6.3 by default
     // (journal/realistic-peak.md).
     /// The peak of larkfs 0.1: all calls are of 1 MiB, saves end with fsync, writers make their own directories, nobody
-    /// reads a scene, and a reader stops when it has loaded every pack
+    /// browses or reads a scene, and a reader stops when it has loaded every pack
     #[arg(long)]
     pub plain: bool,
     /// How long clients go on starting new work
@@ -142,7 +146,14 @@ pub fn run(options: &Options, mounts: &[PathBuf]) -> Result<Report> {
     let survivors: Vec<_> = (0..mounts.len()).filter(|&mount| !victims.contains(&mounts[mount])).collect();
     let healthy = *survivors.first().ok_or(Error::Usage("give a mount that is not a victim".into()))?;
     let scratch = Scratch::create(mounts, healthy)?;
+    let artists: Vec<_> = shape.writers.clone().filter(|writer| survivors.contains(writer)).collect();
+    let victim = (0..mounts.len()).find(|mount| !survivors.contains(mount));
+    let mut makers = Crew::default();
+    let encounters = victim
+        .filter(|_| !shape.plain && fault_at.is_some())
+        .map(|victim| Encounters::prepare(&mut makers, &scratch, victim, &artists));
     let packs = prepare(options, &shape, &scratch)?;
+    makers.succeed()?;
     let armed = options.fault.fault_command.as_deref().map(Armed::new).transpose()?;
 
     eprintln!(
@@ -161,12 +172,21 @@ pub fn run(options: &Options, mounts: &[PathBuf]) -> Result<Report> {
         let shape = shape.clone();
         crew.spawn(scratch.dir(writer), move |client| habits.work(client, writer, &scenes, &shape));
     }
-    let began = crew.began;
+    for writer in shape.writers.clone().filter(|_| !shape.plain) {
+        let shape = shape.clone();
+        crew.spawn(scratch.dir(writer), move |client| browser::work(client, &shape));
+    }
+    let (began, is_struck) = (crew.began, Arc::new(OnceLock::new()));
+    if let Some((encounters, at)) = encounters.as_ref().zip(fault_at) {
+        encounters.start(&mut crew, &scratch, at, &is_struck);
+    }
     let fault = armed.zip(fault_at).map(|(armed, at)| {
         thread::spawn(move || {
             thread::sleep(at.saturating_sub(began.elapsed()));
             eprintln!("running the fault command");
-            armed.fire()
+            let outcome = armed.fire();
+            is_struck.get_or_init(|| ());
+            outcome
         })
     });
     for second in (5..shape.seconds).step_by(5) {
@@ -187,6 +207,9 @@ pub fn run(options: &Options, mounts: &[PathBuf]) -> Result<Report> {
     failures.extend(inexcusable.map(|failure| failure.message.clone()));
     failures.extend(fault.and_then(|fault| fault.join().ok()?.err()).map(|error| error.to_string()));
     failures.extend(read_back(&scratch, &scenes, &survivors));
+    if let Some(encounters) = encounters {
+        failures.extend(failures_of_reading_back(encounters.read_back(scratch.dir(healthy))));
+    }
     Ok(Report::new("peak", &figures::Figures::new(shape, &spared, &struck, fault_at_s), &failures))
 }
 
@@ -197,7 +220,7 @@ fn prepare(options: &Options, shape: &Shape, scratch: &Scratch) -> Result<Arc<[P
     publish(&packs, &Vec::from_iter(publishers.map(|mount| scratch.dir(mount))))?;
     for writer in shape.writers.clone() {
         let maker = if options.plain && !options.shared_setup { writer } else { 0 };
-        alone(scratch.dir(maker), move |client| client.make_dir(&format!("artist-{writer}")))?;
+        alone(scratch.dir(maker), move |client| client.make_dir(&directory_name(writer)))?;
     }
     let (mut crew, size) = (Crew::default(), shape.save_bytes);
     for writer in shape.writers.clone().filter(|_| !shape.plain) {

@@ -54,8 +54,12 @@ fn replace_durably(path: &Path, bytes: &[u8]) -> io::Result<()> {
     File::open(std::path::absolute(path)?.parent().unwrap_or(path))?.sync_all()
 }
 
+pub fn directory_name(writer: usize) -> String {
+    format!("artist-{writer}")
+}
+
 pub fn scene_name(writer: usize, scene: usize) -> String {
-    format!("artist-{writer}/scene-{scene}")
+    format!("{}/scene-{scene}", directory_name(writer))
 }
 
 /// Reads each scene whose content is known, as a task of its own.
