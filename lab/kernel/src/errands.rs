@@ -167,6 +167,13 @@ impl Kernel for Linux {
         })
     }
 
+    fn parent_of(&self, dir: Vnode) -> Finished<Option<Vnode>> {
+        self.run_on(ErrandId::OTHER, dir, async |thread, dir| {
+            thread.enter(&dir).await.ok()?;
+            Some(dir.latest_name()?.parent()?.vnode)
+        })
+    }
+
     fn rename(
         &self,
         errand: ErrandId,

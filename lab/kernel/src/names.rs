@@ -34,6 +34,10 @@ pub(crate) struct Names {
 }
 
 impl Dentry {
+    pub fn parent(&self) -> Option<Rc<Inode>> {
+        self.place.borrow().0.upgrade()
+    }
+
     /// `None` once the kernel has dropped it.
     pub fn place(self: &Rc<Self>) -> Option<(Rc<Inode>, Name)> {
         let (dir, name) = self.place.borrow().clone();
@@ -100,7 +104,7 @@ impl Linux {
             .and_then(|it| Some((it, it.latest_name()?)))
         {
             Some((moved, dentry)) => {
-                let from = dentry.place.borrow().0.upgrade().filter(|from| !Rc::ptr_eq(from, dir));
+                let from = dentry.parent().filter(|from| !Rc::ptr_eq(from, dir));
                 if dir.ancestry().any(|it| Rc::ptr_eq(&it, moved))
                     || from.is_some_and(|from| !self.rename_lock.could_share() || !from.lock.could_share())
                 {

@@ -159,6 +159,10 @@ impl Kernel for Linux {
         self.errands.run(errand, move |_| caches::walk(dir, &path).is_ok())
     }
 
+    fn parent_of(&self, dir: Vnode) -> Finished<Option<Vnode>> {
+        self.errands.run(ErrandId::OTHER, move |_| caches::parent_of(dir))
+    }
+
     fn fsync(&self, vnode: Vnode) -> Finished {
         self.with_file(vnode, |file| _ = rustix::fs::fsync(file))
     }

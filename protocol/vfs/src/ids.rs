@@ -32,6 +32,11 @@ impl Vnode {
         ((self.0 & Self::ALIAS_MASK) >> Self::ALIAS_SHIFT) as u8
     }
 
+    /// Doubles (see `renames`) take their aliases from the top.
+    pub(crate) fn may_be_double(self) -> bool {
+        self.alias() > Self::ALIAS_MAX / 2
+    }
+
     pub(crate) fn all_of(ino: Ino) -> RangeInclusive<Vnode> {
         Vnode::new(ino, 0)..=Vnode::new(ino, Self::ALIAS_MAX)
     }

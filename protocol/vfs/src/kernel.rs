@@ -135,6 +135,10 @@ pub trait Kernel {
     /// Returns whether the last name was found.
     fn walk(&self, errand: ErrandId, dir: Vnode, path: &[Name]) -> Finished<bool>;
 
+    /// `name_to_handle_at` of a directory's `..`. It passes the gate, and takes no lock. `None` if the kernel lacks the vnode, or
+    /// has it only by a handle.
+    fn parent_of(&self, dir: Vnode) -> Finished<Option<Vnode>>;
+
     /// `renameat`. It waits for the locks of both directories, and then sends a `LOOKUP` for each name, and a `RENAME`.
     fn rename(&self, errand: ErrandId, from: (Vnode, Name), to: (Vnode, Name)) -> Finished;
 

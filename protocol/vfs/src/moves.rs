@@ -126,13 +126,11 @@ impl Vfs {
         }
     }
 
-    /// For a directory whose place this process does not know, as after a restart. The kernel mostly has it where it is.
-    pub(crate) async fn turns_out_to_be_at(&self, dir: Vnode, place: &Place) -> bool {
-        self.follow(dir, Some(place.name.clone()));
-        let followed = self.moves.ended.wait_until(|| !self.moves.is_following(dir));
-        // The caller may have a lock that a move needs.
-        self.host.timeout(RETRY_WAIT_MAX, followed).await.is_ok()
-            && self.place_of(dir.ino()).as_ref() == Some(place)
+    /// A lookup may have given a directory a place to which the kernel has then failed to move it.
+    pub(crate) fn is_surely_at(&self, vnode: Vnode, place: &Place) -> bool {
+        self.vnodes
+            .with(vnode, |it| it.place() == Some(place) && !it.has_other_names && it.moved_from.is_none())
+            && !self.moves.is_following(vnode)
     }
 
     /// After a move from here into another shard. Its manager announces the next move only to those whom it has shown the

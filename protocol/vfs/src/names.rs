@@ -24,6 +24,9 @@ impl Vfs {
         match self.errands.of(origin) {
             None | Some(Errand::Follow) => {}
             Some(Errand::Move(moved)) => return Ok(self.find_for_move(&place, *moved)),
+            Some(_) if self.vnodes.occupant(&place).is_some_and(|it| self.is_double(it)) => {
+                return Ok(Lookup::Absent { timeout: Duration::ZERO });
+            }
             Some(errand) => return Box::pin(self.confirm(errand, &place)).await.map(Lookup::Found),
         }
         self.await_before_retry(origin).await;
@@ -56,10 +59,7 @@ impl Vfs {
         {
             return Ok(Some((attr, Role::Double)));
         }
-        let is_familiar = |&vnode: &Vnode| {
-            self.vnodes.with(vnode, |known| known.place() == Some(place) && !known.has_other_names)
-                && self.is_settled(vnode, &attr)
-        };
+        let is_familiar = |&vnode: &Vnode| self.is_surely_at(vnode, place) && self.is_settled(vnode, &attr);
         let Some(vnode) = self.vnodes.current(attr.ino).filter(|it| !is_familiar(it)) else {
             return Ok(Some((attr, Role::Current)));
         };
@@ -118,12 +118,12 @@ impl Vfs {
         });
         if is_directory {
             self.lapses.note_named(vnode, true);
+        }
+        if role == Role::Double {
+            self.dismiss_soon(vnode, place.clone());
+        } else if is_directory && may_be_elsewhere && origin.errand.is_none() {
             // The kernel may fail to move it.
-            match role {
-                Role::Double => self.follow_soon(Vnode::new(attr.ino, 0)),
-                _ if may_be_elsewhere && origin.errand.is_none() => self.follow(vnode, None),
-                _ => {}
-            }
+            self.follow(vnode, None);
         }
         Ok(vnode)
     }
@@ -307,8 +307,10 @@ impl Vfs {
     }
 
     fn note_renamed(&self, vnode: Vnode, to: Place) {
-        if vnode.alias() != 0 || to.dir.alias() != 0 {
-            self.follow_soon(Vnode::new(vnode.ino(), 0));
+        if self.is_double(vnode) {
+            self.dismiss_soon(vnode, to.clone());
+        } else if to.dir.alias() != 0 {
+            self.follow_soon(vnode);
         }
         self.vnodes.set_place(vnode, Some(to));
         self.vnodes.get(vnode, |it| (it.moved_from, it.moved_by) = (None, it.names_version + 1));

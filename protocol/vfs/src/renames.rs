@@ -2,6 +2,7 @@
 //!
 //! If both names of a `rename` lead to one vnode, Linux reports success without asking. That happens if another machine
 //! makes the same move between the two lookups. So such a lookup is given a **double**: another vnode for the same inode.
+//! It is dismissed after that call, since an inode has only so many vnodes.
 //!
 //! Linux also marks as dead the directory that it has found under a name which is then removed or replaced: the
 //! **victim**. So the manager is told which directory that is, and refuses with `ESTALE` if it has moved. Linux then
@@ -13,11 +14,12 @@ use std::collections::BTreeMap;
 use larkfs_base::Ino;
 use larkfs_fs::{Attr, Kind, Name};
 
-use crate::ids::Vnode;
+use crate::ids::{ErrandId, Vnode};
 use crate::kernel::SystemCall;
+use crate::pages::STUCK_AFTER;
 use crate::types::Origin;
 use crate::vfs::Vfs;
-use crate::vnodes::Place;
+use crate::vnodes::{Place, Role};
 
 const THREADS_MAX: usize = 4096;
 
@@ -69,7 +71,7 @@ impl LastLookups {
         // The attributes may be from just after a move.
         let may_be_true = last.place == *place || attr.kind != Kind::Directory && attr.nlink > 1;
         let (vnode, _) = last.given.filter(|_| may_be_true && last.names_version == attr.names_version)?;
-        (vnode.ino() == attr.ino && vnode.alias() > Vnode::ALIAS_MAX / 2).then_some(vnode)
+        (vnode.ino() == attr.ino && vnode.may_be_double()).then_some(vnode)
     }
 
     /// Whether this lookup is to get a double if it is for a `rename`.
@@ -109,9 +111,10 @@ impl Vfs {
             self.vnodes.with(vnode, |it| (it.place().cloned(), it.was_lent, it.former_loan.clone()));
         if attr.kind == Kind::Directory {
             // Nor can the kernel move a directory from inside a `rename`, whose locks are in the way.
-            return last_place.as_ref() != Some(place)
+            return !self.is_surely_at(vnode, place)
                 && self.kernel.system_call(origin).await == SystemCall::Rename
-                && (last_place.is_some() || !self.turns_out_to_be_at(vnode, place).await);
+                && (last_place.is_some_and(|it| it != *place)
+                    || self.kernel.parent_of(vnode).await.is_some_and(|it| it != place.dir));
         }
         let lookups = self.last_lookups.of(origin.thread);
         let is_this = |it: &&Found| it.given.is_some_and(|(given, _)| given == vnode);
@@ -138,6 +141,23 @@ impl Vfs {
             }
         }
         false
+    }
+
+    pub(crate) fn is_double(&self, vnode: Vnode) -> bool {
+        self.vnodes.get(vnode, |known| known.role) == Some(Role::Double)
+    }
+
+    /// The kernel keeps a double until its name is looked up again, so an errand does that. For a directory, it may also have
+    /// dropped the true name.
+    pub(crate) fn dismiss_soon(&self, double: Vnode, Place { dir, name }: Place) {
+        self.follow_soon(Vnode::new(double.ino(), 0));
+        let vfs = self.shared();
+        self.host.spawn(async move {
+            vfs.host.sleep(STUCK_AFTER).await;
+            if vfs.is_double(double) {
+                vfs.kernel.walk(ErrandId::OTHER, dir, &[name]).await;
+            }
+        });
     }
 
     /// The vnode that the caller's system call has found at this place.

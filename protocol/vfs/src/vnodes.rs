@@ -177,7 +177,8 @@ impl Vnodes {
     /// For a vnode that the kernel has.
     pub fn with<T>(&self, vnode: Vnode, look: impl FnOnce(&mut Known) -> T) -> T {
         let mut all = self.known.borrow_mut();
-        let known = all.entry(vnode).or_insert_with(|| Known::worst(Role::Current));
+        let role = if vnode.may_be_double() { Role::Double } else { Role::Current };
+        let known = all.entry(vnode).or_insert_with(|| Known::worst(role));
         known.used = self.uses.replace(self.uses.get() + 1);
         look(known)
     }

@@ -4,7 +4,7 @@ use std::rc::Rc;
 use std::time::Duration;
 
 use larkfs_fs::Refusal;
-use larkfs_vfs::RenameMode;
+use larkfs_vfs::{RenameMode, Vnode};
 
 use crate::cluster::{LEASE_ENDS, cluster};
 
@@ -91,4 +91,23 @@ fn but_walks_through_it_seldom_ask_its_manager() {
     assert_eq!(asks(), before);
     (0..100).for_each(|_| _ = reader.run(async |it| it.stat("frames/a").await.unwrap()));
     assert!(asks() - before < 20);
+}
+
+/// Each node's `rename` finds the name new, and is given a double. Nobody there looks at that double's name again.
+#[test]
+fn machines_can_take_turns_at_renaming_for_longer_than_there_are_aliases() {
+    let (world, stations) = cluster();
+    stations[0].save("job0", "frames");
+    // So that the name is lent.
+    stations.iter().for_each(|it| drop([it.open("job0"), it.open("job0")]));
+    world.run_for(Duration::from_millis(100));
+    stations[0].run(async |it| it.mkdir("shot0").await.unwrap());
+    for kind in ["job", "shot"] {
+        for turn in 0..8 * usize::from(Vnode::ALIAS_MAX) {
+            let [from, to] = [turn, turn + 1].map(|it| format!("{kind}{it}"));
+            let renamed =
+                stations[turn / 2 % 2].run(async move |it| it.rename(&from, &to, RenameMode::Replace).await);
+            assert_eq!(renamed, Ok(()), "{kind}{turn}");
+        }
+    }
 }

@@ -396,3 +396,36 @@ fn a_right_changes_while_this_machine_links_and_unlinks_the_file() {
         assert!(!links.is_ready(), "a link has failed");
     });
 }
+
+/// A lookup can find the new name while the kernel's locks are too busy to move the directory there.
+#[test]
+fn a_directory_can_be_moved_on_while_its_last_move_is_being_followed() {
+    for_each_seed(|world, stations, random| {
+        let [mover, .., worker] = stations else { unreachable!() };
+        for dir in ["wip", "done", "tmp", "out", "wip/shot"] {
+            worker.run(async move |it| it.mkdir(dir).await.unwrap());
+        }
+        worker.save("tmp/frame", "pixels");
+        for _ in 0..10 {
+            world.isolate(&worker.computer);
+            mover.run(async |it| it.rename("wip/shot", "done/shot", RenameMode::Replace).await.unwrap());
+            world.heal();
+            let (host, delay) = (worker.computer.host(), Duration::from_micros(random.u64(..3000)));
+            worker.run(async move |it| {
+                let rename = async |from, to| it.rename(from, to, RenameMode::Replace).await.unwrap();
+                let keep_locks_busy = async {
+                    rename("tmp/frame", "out/frame").await;
+                    rename("out/frame", "tmp/frame").await;
+                };
+                let move_back = async {
+                    it.stat("done").await.unwrap();
+                    host.sleep(delay).await;
+                    rename("done/shot", "wip/shot").await;
+                };
+                let (seen, ..) =
+                    futures::future::join3(it.stat("done/shot"), keep_locks_busy, move_back).await;
+                assert!(seen.is_ok() || seen == Err(Refusal::NotFound.into()), "{seen:?}");
+            });
+        }
+    });
+}

@@ -83,6 +83,23 @@ pub fn walk(dir: Vnode, path: &[u8]) -> io::Result<OwnedFd> {
     Ok(openat2(open(dir, OFlags::PATH)?, path, flags, Mode::empty(), ResolveFlags::NO_SYMLINKS)?)
 }
 
+#[expect(unsafe_code)]
+pub fn parent_of(dir: Vnode) -> Option<Vnode> {
+    let (dir, mut handle, mut mount) = (open(dir, OFlags::PATH).ok()?, [12u32, 0, 0, 0, 0], 0);
+    // SAFETY: the handle is as long as it says.
+    let status = unsafe {
+        libc::syscall(
+            libc::SYS_name_to_handle_at,
+            dir.as_raw_fd(),
+            c"..".as_ptr(),
+            handle.as_mut_ptr(),
+            &raw mut mount,
+            0,
+        )
+    };
+    (status == 0).then(|| Vnode(u64::from(handle[2]) << 32 | u64::from(handle[3])))
+}
+
 pub fn rename((dir, name): (Vnode, Name), (new_dir, new_name): (Vnode, Name)) -> io::Result<()> {
     let (dir, new_dir) = (open(dir, OFlags::PATH)?, open(new_dir, OFlags::PATH)?);
     Ok(rustix::fs::renameat(dir, name.as_bytes(), new_dir, new_name.as_bytes())?)
