@@ -102,7 +102,7 @@ impl larkfs_fs::Kernel for Recalls {
     }
 
     fn pause_writes(&self, ino: Ino) -> LocalBoxFuture<'static, Box<dyn Any>> {
-        self.for_each_open(ino, Vfs::pause_writes).map(|pauses| Box::new(pauses) as _).boxed_local()
+        self.for_each_open(ino, Vfs::pause_for_client).map(|pauses| Box::new(pauses) as _).boxed_local()
     }
 
     fn outlast_truncation(&self, ino: Ino, mode: WriteMode) -> Box<dyn Any> {

@@ -8,6 +8,7 @@
 //! |---|---|
 //! | `appends` | Which writes are appends. |
 //! | `closes` | Which writes no `close` may follow. |
+//! | `contests` | Taking turns with another machine at a file's end. |
 //! | `holes` | Keeping a new hole out of the pages until its caller has cleared them. |
 //! | `pauses` | Taking the inode's lock, so that a token goes between two calls. |
 //! | `shares` | Bounding the memory of writes that wait. |
@@ -17,6 +18,7 @@
 
 mod appends;
 mod closes;
+mod contests;
 mod holes;
 mod originals;
 mod partings;
@@ -39,6 +41,7 @@ use scopeguard::ScopeGuard;
 
 use self::appends::FormerEnds;
 use self::closes::Closes;
+use self::contests::Contest;
 pub use self::holes::AllocateMode;
 use self::holes::Clearing;
 use self::originals::Originals;
@@ -77,6 +80,7 @@ pub struct WriteFlags {
 pub(crate) struct Writing {
     pub clearing: Clearing,
     pub closes: Closes,
+    contest: Contest,
     pub former_ends: FormerEnds,
     /// Of the last write, if its caller may yet drop those pages and then raise the size.
     pub last_aim: RefCell<Range<u64>>,
@@ -250,6 +254,7 @@ impl Vfs {
         }
         let pages = self.pages.of(vnode).ok_or(Error::Unusable)?;
         let _locked = (pages.writing.former_ends.begin_request(), pages.writing.pauses.idle());
+        pages.writing.contest.end();
         self.hear_witnesses(&pages).await;
         Ok(self.client.fsync(self.handle_after_stores(vnode, fh).await).await?)
     }
@@ -259,6 +264,7 @@ impl Vfs {
         let Some(pages) = self.pages.of(vnode).filter(|_| fh != Fh::OF_ERRANDS) else { return Ok(()) };
         self.note_close(&pages, fh);
         pages.writing.closes.note(fh, origin.thread);
+        pages.writing.contest.end();
         self.hear_witnesses(&pages).await;
         let owner = LockOwner { family: LockFamily::Fcntl, id: lock_owner };
         let flushed = self.client.flush(self.handle_after_stores(vnode, fh).await, Some(owner));

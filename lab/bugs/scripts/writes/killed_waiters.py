@@ -1,6 +1,6 @@
 """Programs wait for a cluster that is out of reach, each in its own way and on its own file. Does `kill -9` end them?
 
-The arguments name the ways. With `held`, the programs work in the mount, so that the guard traces them. Exits 1 if a program is still there 20 s after it was killed,
+The arguments name the ways. With `held`, the programs work in the mount. Exits 1 if a program is still there 20 s after it was killed,
 or if a live one beside it notices anything but the wait.
 Those 20 s begin only when the live ones have been killed too, with `then_the_others`, or when the cluster is back, with `then_back`.
 """

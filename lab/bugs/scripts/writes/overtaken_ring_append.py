@@ -2,8 +2,9 @@
 
 An append with RWF_APPEND must follow that save. A plain write must not, though the ring still has an earlier append of its length.
 With `entry_reused`, the program has used the write's entry of the ring again by then. Exits 1 if the append fails or any byte is misplaced.
+With `repeated`, the append may give `EAGAIN` once, and is then made again.
 """
-import contextlib, sys
+import sys
 from common import *
 
 sys.path.append(str(Path(__file__).resolve().parents[3] / "posix/scenarios"))
@@ -21,8 +22,11 @@ def overtaken(cluster, name, flags, erase):
     if erase:
         ring.entries[64:128] = bytes(64)
     held.release()
-    with contextlib.suppress(BlockingIOError):
+    try:
         ring.result()
+    except BlockingIOError:
+        if flags and "repeated" in sys.argv:
+            ring.begin_write(file, b"new ", 4, flags), ring.result()
     os.close(file)
     say(name, there.read_bytes())
     return there.read_bytes()

@@ -83,6 +83,7 @@ impl Vfs {
             // io_uring may write on a thread's way out of any call. Without errands, former ends can be forgotten too soon.
             _ if has_o_append => may_append || !self.kernel.abilities().runs_errands,
             _ if !Box::pin(self.could_have_come_first(pages, handle, aim)).await => {
+                pages.writing.contest.renew(self.host.now());
                 Box::pin(self.settle_unasked(pages.vnode())).await;
                 // The size may not fall while this call has a page.
                 if self.kernel_sizes(pages.vnode()).contains(&offset) {
@@ -93,6 +94,9 @@ impl Vfs {
             }
             _ => false,
         };
+        if may_append && pages.writing.contest.is_on(self.host.now()) {
+            pages.writing.contest.renew(self.host.now());
+        }
         former.next_piece.set(appends.then_some((aim.end, origin.thread)));
         Ok(if appends { Place::End } else { Place::At(offset) })
     }

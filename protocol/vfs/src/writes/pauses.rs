@@ -55,7 +55,9 @@ impl Vfs {
         let is_paused = || pauses.idle_holders.get() > 0;
         // The kernel may have a page whose fill has yet to arrive, and which an unfinished call will clear.
         let may_be_amid_call = pauses.has_had_pieces.get() || pauses.is_unfinished.get();
-        if (pages.may_have(&WHOLE_FILE) || may_be_amid_call) && !is_paused() {
+        if (pages.may_have(&WHOLE_FILE) || may_be_amid_call || pages.writing.contest.is_on(self.host.now()))
+            && !is_paused()
+        {
             let (is_idle, began) = (pin!(pauses.changed.wait_until(is_paused)), self.host.now());
             let mut paused = select(is_idle, self.kernel.fsync(pages.vnode()));
             while self.host.timeout(PATIENCE, &mut paused).await.is_err() {
@@ -91,15 +93,18 @@ impl Vfs {
     ) -> Option<impl Drop> {
         let vnode = pages.vnode();
         let pause = self.keep_writes_out(&pages).filter(|_| pages.is_being_read())?;
-        Some(scopeguard::guard((), move |()| {
-            self.host.clone().spawn(async move {
-                let caught_up = async {
-                    self.client.acquire_write(self.handles.any_writer(vnode)?.handle(), mode).await.ok()?;
-                    self.settle_fully(vnode, self.client.peek(vnode.ino()).await.ok()?).await.ok()
-                };
-                drop((self.host.timeout(UNFINISHED_TIME_MAX, caught_up).await, pause))
-            })
-        }))
+        Some(scopeguard::guard((), move |()| self.regain_token(vnode, mode, pause)))
+    }
+
+    /// Ends the pause once the token is back, and the kernel has the true size.
+    pub(super) fn regain_token(self: Rc<Self>, vnode: Vnode, mode: WriteMode, pause: impl Sized + 'static) {
+        self.host.clone().spawn(async move {
+            let caught_up = async {
+                self.client.acquire_write(self.handles.any_writer(vnode)?.handle(), mode).await.ok()?;
+                self.settle_fully(vnode, self.client.peek(vnode.ino()).await.ok()?).await.ok()
+            };
+            drop((self.host.timeout(UNFINISHED_TIME_MAX, caught_up).await, pause))
+        })
     }
 
     /// Whether another machine has cut the file, and fills are waiting for the kernel to learn of that.

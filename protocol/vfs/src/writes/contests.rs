@@ -1,0 +1,55 @@
+//! Taking turns with another machine at a file's end, for writes whose flags cannot be seen.
+//!
+//! Such a write is refused if it has gone by an old size, and nothing tells the node that one is about to begin. But one
+//! refusal shows that more are likely. So for as long as the **contest** lasts, no call begins without the token.
+
+use std::cell::Cell;
+use std::rc::Rc;
+use std::time::Duration;
+
+use larkfs_base::Instant;
+use larkfs_fs::WriteMode;
+
+use crate::pages::FilePages;
+use crate::vfs::Vfs;
+
+/// The token goes to and fro for this long after the last write.
+const CONTEST_TIME: Duration = Duration::from_secs(1);
+
+#[derive(Default)]
+pub(super) struct Contest {
+    until: Cell<Option<Instant>>,
+}
+
+impl Contest {
+    pub fn renew(&self, now: Instant) {
+        self.until.set(Some(now + CONTEST_TIME));
+    }
+
+    pub fn is_on(&self, now: Instant) -> bool {
+        Some(now) < self.until.get()
+    }
+
+    /// The token comes with a mark, which must not return after a program has vouched for the file.
+    pub fn end(&self) {
+        self.until.set(None);
+    }
+}
+
+impl Vfs {
+    /// A pause for the client. If that gives up its token in a contest, the pause goes on until the token is back.
+    pub(crate) async fn pause_for_client(self: Rc<Self>, pages: Rc<FilePages>) -> impl Drop {
+        let (vfs, vnode) = (self.clone(), pages.vnode());
+        let holds_token = move || {
+            vfs.handles
+                .any_writer(vnode)
+                .is_some_and(|fh| vfs.client.holds_write(fh.handle(), WriteMode::Write))
+        };
+        let had_token = holds_token();
+        scopeguard::guard(self.clone().pause_writes(pages.clone()).await, move |pause| {
+            if pages.writing.contest.is_on(self.host.now()) && had_token && !holds_token() {
+                self.regain_token(vnode, WriteMode::Write, pause);
+            }
+        })
+    }
+}
