@@ -1270,3 +1270,5 @@ Whoever gave a verdict here did not write the change.
 | `users_store_on_a_full_cluster.py` | It opens its temporary directory to its two users, who could not reach the mount. | Sound, and stricter. |
 | `punch_behind_waiting_fills.py punches` (H19) | On the new mount, `with_the_usual_room` replaces it: the same load, without setting `max_background` to 1. With that setting the new mount still hangs. | Accepted. The mount allows 65,535 requests, and has no setting that lowers that. |
 | `writes_beyond_a_share.py` | Plain, `old_kernel` and `sendfile` are unchanged, and now `fixed`. `refusable` runs with a full `/var/tmp`, without which nothing is refused. `paused` is new, and with `full_disk` shows what is left of S8. | Not yet judged. |
+| `ring_appends_are_refused.py`, `overtaken_ring_append.py` | They tested the reading of a program's ring, and stay as `open`. `contested_end.py` allows each machine its first collision alone, for AIO too, and checks the log. `overtaken_ring_append.py repeated` demands the same bytes after one repetition. | Not yet judged. |
+| `killed_waiters.py held behind_fsync behind_write` | It was listed as gone, but fails by H12 as the two without `held` do. `held then_the_others` is new. | Not yet judged. |

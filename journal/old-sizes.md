@@ -39,6 +39,32 @@ These are the refusals among 300 writes, which two machines made to one file as 
 
 So it takes `RWF_APPEND`, or two machines that change the same bytes with no lock or `fsync` between them. `RWF_NOAPPEND` at a false end is still taken for an append (L8). To refuse it would be to refuse every `O_APPEND` write beside it.
 
+### Only the first collision
+The doubt cannot be settled once the kernel has placed a write, so the other way is to have the token before that. Two ways were tried.
+
+**Getting the token at `POLL`.** io_uring polls a file before it writes to it, which is the only request that comes before the placing. AIO sends none.
+But a buffered write goes to a worker only after 128 rounds of polling, and a mount cannot answer `POLL` for some files alone. A build that merely answered "ready" gave these times for a call of 4 KiB, in three runs, and was not kept.
+
+| Through io_uring | `POLL` is refused | `POLL` is answered |
+|---|---|---|
+| A write | 134 to 233 µs | 6,860 to 7,735 µs |
+| A warm read | 57 to 63 µs | 72 to 81 µs |
+
+**Keeping the inode's lock while the token is away.** One refusal begins a **contest** (`vfs/writes/contests.rs`). The pause that a recall makes then lasts until the token is back, so every call goes by the true size.
+The contest ends at an `fsync` or `close`, or a second after the last write. These are the refusals among 200 appends by two machines, in one run before and two after.
+
+| | Before | After |
+|---|---|---|
+| AIO | 85 | 2, 2 |
+| AIO, 20 ms apart | 92 | 2, 2 |
+| io_uring | 24 | 2, 2 |
+| io_uring, 20 ms apart | 85, all on one machine | 2, 2 |
+
+The last row's run took 6.3 s where it had taken 3.3, since calls now wait for their turns. A file that has had no refusal pays nothing.
+
+To begin the contest at `open` would take those two away in `ring_appends_are_refused.py`, whose programs write at once. It was not built. Every ordinary opener of a busy file would recall its writer and mark it,
+and a program that first waited a second would collide all the same.
+
 ## The position after an append in a lapse (W3)
 The bytes land at the true end, but the position is the old size plus their length. Two cures were tried outside the mount.
 
@@ -66,7 +92,7 @@ But its lock came back sooner than its size. Of 100 threads that took a lock and
 ## What is left
 - **W3,** for an append with no lock that is begun while its node is away, if another machine has resized the file. The next append's position is right.
 - **L27,** on a node that runs no errands, if a thread gets no core for 200 ms between taking the size and sending its request.
-- **W18 and L8,** as above.
+- **W18,** for each machine's first collision after a second's rest or an `fsync`. And **L8,** as above.
 - **A hang on a node that runs no errands,** with no fault. In the unprivileged form of `nor_do_appends_and_truncations_from_all_sides_show_zeroes`, an `open` for appending went round `settle_fully` for ever, in two runs of two. One was of a build from before the 200 ms above.
   By the code, a size may not fall until the last write's answer is known to be taken in (`imposed_on`), and only an errand or a later call with the inode's lock shows that.
   Taking it as known after 20 ms ended the hang. But `sendfile` then gave zeroes in two runs of three, and in one of three of `nor_does_a_file_that_two_machines_shorten_at_once`. Whether the change caused those is not known, so it was not kept.
