@@ -91,6 +91,7 @@ Each entry records a design decision: the problem, the options with their number
 
 ## The new mount
 - [new-mount-gate.md](new-mount-gate.md): What it must pass before it is the default, and each failure that is left, with its command.
+- [fixed-cases.md](fixed-cases.md): Which of the 386 cases that the old mount passed still pass, and why the others do not.
 - [switching.md](switching.md): The switch has been made and taken back. One revert makes it again, once the gate is passed.
 - [write-tokens.md](write-tokens.md): One machine writes a file at a time, and a late write is refused by the version on which it was made.
 - [holes-and-padding.md](holes-and-padding.md): A call goes on working on the pages after its answer. New holes stay hidden until then.

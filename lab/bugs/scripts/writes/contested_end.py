@@ -1,6 +1,6 @@
 """No fault. Three machines append to one log with RWF_APPEND, through AIO and then through io_uring.
 
-A machine's first collision may give EAGAIN. From then on it must get none, for as long as its calls follow each other closely.
+A machine's first collision may give EAGAIN. It must then get none, for as long as its calls come closely.
 Exits 1 if it does, or if the log has anything but the appends that have succeeded, each machine's in their order.
 """
 import os
