@@ -13,13 +13,14 @@ use larkfs_base::KIB;
 use larkfs_host::{Host, Lane};
 use larkfs_runtime::defer;
 use rustix::io::Errno;
+use tracing::Instrument;
 
 use crate::calls::Calls;
 use crate::connection::Connection;
 use crate::errno::Result;
 use crate::patience::Patience;
 use crate::shared::Slot;
-use crate::wire::abi::{InterruptIn, op};
+use crate::wire::abi::{InHeader, InterruptIn, op};
 use crate::wire::{Reply, Request};
 
 /// Copying this much takes several times as long as waking another thread does.
@@ -54,8 +55,11 @@ impl Server {
             }
             _ => {
                 let patience = Rc::new(Patience::default());
-                self.unanswered.borrow_mut().insert(taken.request.header.unique, patience.clone());
-                return self.host.spawn(self.clone().answer(taken, patience));
+                let InHeader { unique, opcode, pid: thread, .. } = taken.request.header;
+                let span =
+                    tracing::trace_span!("fuse", unique, opcode, vnode = taken.request.vnode().0, thread);
+                self.unanswered.borrow_mut().insert(unique, patience.clone());
+                return self.host.spawn(self.clone().answer(taken, patience).instrument(span));
             }
         }
         self.connection.shared.slots.free(taken.slot);
@@ -91,6 +95,7 @@ impl Server {
         let (unique, reply) = (request.header.unique, result.map_err(|failure| failure.0));
         let (connection, fills) = (self.connection.clone(), reply.is_ok() && request.is_fill());
         self.unanswered.borrow_mut().remove(&unique);
+        tracing::trace!(error = ?reply.as_ref().err(), "answered");
         move || {
             let Connection { device, shared, nodes_bell, .. } = &*connection;
             // The keeper may spoil the header of another request, which has just been given the same slot.

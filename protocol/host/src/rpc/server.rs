@@ -7,6 +7,7 @@ use std::rc::Rc;
 
 use futures::future::LocalBoxFuture;
 use larkfs_base::{Rope, codec};
+use tracing::Instrument;
 
 use super::wire::Kind;
 use super::{Caller, Method, Refusal, Request, Rpc, Service};
@@ -85,7 +86,9 @@ impl Rpc {
         let mut reply = blame.during(|| handler(caller, request, body))?;
         let rpc = self.clone();
         self.0.host.spawn(async move {
-            let (reply, body) = poll_fn(move |context| blame.during(|| reply.as_mut().poll(context))).await;
+            let (reply, body) = poll_fn(move |context| blame.during(|| reply.as_mut().poll(context)))
+                .instrument(tracing::trace_span!("rpc", ?method, from = %caller.node))
+                .await;
             drop(place);
             let (ReplyTo::Call(call) | ReplyTo::Hail(call)) = reply_to else { return };
             let message = Message { head: rpc.seal(caller.node, Kind::Reply { call }, &reply), body };
