@@ -9,6 +9,7 @@ use std::sync::{Mutex, MutexGuard, TryLockError};
 use std::time::Duration;
 use std::{hint, thread};
 
+use larkfs_base::Backoff;
 use larkfs_net::{Loan, is_this_thread_hastened};
 use rustix::process::Pid;
 
@@ -51,7 +52,7 @@ impl<T> Lock<T> {
     }
 
     fn insist(&self) -> MutexGuard<'_, T> {
-        let (mut spins, mut pause, mut loans) = (0, FIRST_PAUSE, Vec::new());
+        let (mut spins, mut backoff, mut loans) = (0, Backoff::new(FIRST_PAUSE, PAUSE_MAX), Vec::new());
         loop {
             match self.mutex.try_lock() {
                 Ok(guard) => return guard,
@@ -61,11 +62,10 @@ impl<T> Lock<T> {
                     hint::spin_loop();
                 }
                 Err(TryLockError::WouldBlock) => {
-                    if pause == PAUSE_MAX {
+                    if backoff.is_at_max() {
                         loans.extend(Pid::from_raw(self.holder.load(Ordering::Relaxed)).and_then(Loan::to));
                     }
-                    thread::sleep(pause);
-                    pause = (pause * 2).min(PAUSE_MAX);
+                    thread::sleep(backoff.next_pause());
                 }
             }
         }

@@ -1,5 +1,6 @@
 //! The words that every part of larkfs shares: ids, addresses of stored bytes, time and the encoding.
 
+mod backoff;
 pub mod codec;
 mod ids;
 pub mod lease_times;
@@ -8,6 +9,7 @@ mod rope;
 mod segment;
 mod time;
 
+pub use backoff::Backoff;
 pub use bytes::Bytes;
 pub use ids::{ClusterId, Epoch, GroupId, Incarnation, Ino, LeaseId, NodeId, ReplicaId, ShardId};
 pub use level::{Build, DiskFormat, Level};

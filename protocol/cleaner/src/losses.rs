@@ -11,7 +11,7 @@ use std::time::Duration;
 
 use futures::FutureExt;
 use futures::future::{select, select_all};
-use larkfs_base::{Segment, SegmentId, ShardId};
+use larkfs_base::{Backoff, Segment, SegmentId, ShardId};
 use larkfs_manager::Manager;
 use larkfs_map::Verification;
 use larkfs_meta::{Redirect, SegmentState, Verify};
@@ -61,7 +61,7 @@ impl Cleaner {
 
     async fn follow_suspicions(&self, manager: &Manager) -> Result<(), Redirect> {
         let view = &self.0.view;
-        let mut pause = RETRY_PAUSE_MIN;
+        let mut backoff = Backoff::new(RETRY_PAUSE_MIN, RETRY_PAUSE_MAX);
         loop {
             let through = summary(manager).await.verified_through;
             view.map_changed().wait_until(|| view.map().last_suspicion() > through).await;
@@ -72,9 +72,9 @@ impl Cleaner {
             };
             if self.verify_all(manager, is_suspected).await? {
                 manager.record(|draft| draft.set_verified_through(latest)).await?;
-                pause = RETRY_PAUSE_MIN;
+                backoff.reset();
             } else {
-                self.back_off(&mut pause).await;
+                self.back_off(&mut backoff).await;
             }
         }
     }
@@ -122,12 +122,12 @@ impl Cleaner {
     }
 
     async fn review_records(&self, manager: &Manager) -> Result<(), Redirect> {
-        let mut pause = RETRY_PAUSE_MIN;
+        let mut backoff = Backoff::new(RETRY_PAUSE_MIN, RETRY_PAUSE_MAX);
         loop {
             let changed = manager.losses_changed().notified();
             if !summary(manager).await.has_records() {
                 changed.await;
-                pause = RETRY_PAUSE_MIN;
+                backoff.reset();
                 continue;
             }
             let mut from = SegmentId::default();
@@ -142,21 +142,21 @@ impl Cleaner {
                 self.salvage(manager, &lost).await;
             }
             self.0.view.host().sleep(RETRY_PAUSE_MIN).await;
-            select(changed, pin!(self.back_off(&mut pause))).await;
+            select(changed, pin!(self.back_off(&mut backoff))).await;
         }
     }
 
-    /// Waits for `pause` and doubles it. A node that comes, goes or is forgotten ends the wait, and the doubling.
-    async fn back_off(&self, pause: &mut Duration) {
+    /// Waits for the next pause. A node that comes, goes or is forgotten ends the wait, and the doubling.
+    async fn back_off(&self, backoff: &mut Backoff) {
         let (view, host) = (&self.0.view, self.0.view.host());
         let members = || {
             let map = view.map();
             map.members.keys().map(|&node| (map.is_up(node), map.is_expected(node))).collect::<Vec<_>>()
         };
         let before = members();
-        match host.timeout(host.jitter(*pause), view.map_changed().wait_until(|| members() != before)).await {
-            Ok(()) => *pause = RETRY_PAUSE_MIN,
-            Err(_) => *pause = RETRY_PAUSE_MAX.min(*pause * 2),
+        let changed = view.map_changed().wait_until(|| members() != before);
+        if host.timeout(host.jitter(backoff.next_pause()), changed).await.is_ok() {
+            backoff.reset();
         }
     }
 }

@@ -12,7 +12,7 @@ use std::ops::Range;
 use std::rc::Rc;
 use std::time::Duration;
 
-use larkfs_base::{Ino, Rope, Segment};
+use larkfs_base::{Backoff, Ino, Rope, Segment};
 use larkfs_cache::{Cache, Location};
 use larkfs_host::{Budget, Work};
 use larkfs_meta::{Data, Found, INLINE_BYTES_MAX, Purpose, Query, Refusal, SegmentState, WriteMode};
@@ -194,7 +194,8 @@ impl Reader {
     ) -> Result<Rope> {
         let file = opened.file();
         let range = offset..offset.saturating_add(len as u64);
-        let (mut pause, mut failures, mut failed) = (Duration::ZERO, 0, None);
+        let (mut failures, mut failed) = (0, None);
+        let mut backoff = Backoff::eager(RETRY_PAUSE_MIN, RETRY_PAUSE_MAX);
         loop {
             let fetching = if failed.is_some() { Fetching::WithEachAnswer } else { Fetching::Afterwards };
             if destination == Destination::Caller {
@@ -213,7 +214,7 @@ impl Reader {
             if destination == Destination::Caller && file.awaits_verdict() {
                 continue;
             }
-            if pause.is_zero() {
+            if failed.is_none() {
                 self.read_ahead(opened, &plan);
             }
             let has_not_moved = failed.is_some_and(|it| plan.spans().iter().any(|span| span.segment == it));
@@ -238,8 +239,7 @@ impl Reader {
             }
             failures %= FAILURES_PER_CENSUS;
             self.session.host().meters().add("client_read_retries", 1);
-            self.session.host().sleep(self.session.host().jitter(pause)).await;
-            pause = (pause * 2).clamp(RETRY_PAUSE_MIN, RETRY_PAUSE_MAX);
+            self.session.host().sleep(self.session.host().jitter(backoff.next_pause())).await;
             self.session.forget_extents(file.ino);
         }
     }

@@ -6,7 +6,7 @@ use std::rc::Rc;
 use std::time::Duration;
 
 use futures::future::try_join_all;
-use larkfs_base::{Bytes, ClusterId, Epoch, Ino, MIB, Segment, ShardId, lease_times};
+use larkfs_base::{Backoff, Bytes, ClusterId, Epoch, Ino, MIB, Segment, ShardId, lease_times};
 use larkfs_cache::{Cache, Location};
 use larkfs_host::Class;
 use larkfs_manager::{Managers, Revive, Tally};
@@ -185,19 +185,20 @@ impl Node {
 
     /// Most often a failure means that the cleaner was quicker, and that the manager now points elsewhere.
     async fn read(&self, snapshot: Epoch, ino: Ino, range: Range<u64>, class: Class) -> Result<Pieces> {
-        let (host, mut pause) = (self.view.host(), Duration::ZERO);
+        let (host, mut has_failed) = (self.view.host(), false);
+        let mut backoff = Backoff::eager(READ_RETRY_PAUSE_MIN, READ_RETRY_PAUSE_MAX);
         loop {
-            let page = self.extents(snapshot, ino, range.start, !pause.is_zero()).await?;
+            let page = self.extents(snapshot, ino, range.start, has_failed).await?;
             let (extents, end) = first_part(&page, range.clone());
-            let location = if pause.is_zero() { Location::MayBeOld } else { Location::Trusted };
+            let location = if has_failed { Location::Trusted } else { Location::MayBeOld };
             match try_join_all(extents.into_iter().map(|extent| self.fetch(extent, class, location))).await {
                 Ok(data) => return Ok(Pieces { data: data.concat(), end }),
-                Err(segment) if pause == READ_RETRY_PAUSE_MAX && self.is_lost(segment).await? => {
+                Err(segment) if backoff.is_at_max() && self.is_lost(segment).await? => {
                     return Err(Error::DataLost);
                 }
-                Err(_) => host.sleep(host.jitter(pause)).await,
+                Err(_) => host.sleep(host.jitter(backoff.next_pause())).await,
             }
-            pause = (pause * 2).clamp(READ_RETRY_PAUSE_MIN, READ_RETRY_PAUSE_MAX);
+            has_failed = true;
         }
     }
 

@@ -6,7 +6,7 @@ use std::pin::pin;
 use std::time::Duration;
 
 use futures::future::{Either, select};
-use larkfs_base::{NodeId, ShardId, lease_times};
+use larkfs_base::{Backoff, NodeId, ShardId, lease_times};
 use larkfs_host::rpc::{self, CallError, Request};
 use larkfs_map::View;
 
@@ -34,8 +34,7 @@ pub struct Search<'a> {
     router: &'a Router,
     shard: ShardId,
     attempts: u32,
-    /// How many times the pause between attempts has doubled.
-    doublings: u32,
+    backoff: Backoff,
     /// The last replica that answered, and whom it took for the manager.
     referral: Option<(NodeId, NodeId)>,
     complaint: bool,
@@ -52,7 +51,7 @@ impl Router {
             router: self,
             shard,
             attempts: 0,
-            doublings: 0,
+            backoff: Backoff::new(PAUSE_MIN, PAUSE_MAX),
             referral: None,
             complaint: false,
             evidence: Evidence::default(),
@@ -84,9 +83,7 @@ impl Search<'_> {
     {
         let view = &self.router.view;
         if self.attempts >= 2 {
-            let pause = PAUSE_MIN.saturating_mul(1 << self.doublings.min(8)).min(PAUSE_MAX);
-            self.doublings += 1;
-            view.host().sleep(view.host().jitter(pause)).await;
+            view.host().sleep(view.host().jitter(self.backoff.next_pause())).await;
         }
         let referral = self.referral.take();
         let target = referral.map(|(_, manager)| manager).or_else(|| self.guess());
@@ -111,7 +108,7 @@ impl Search<'_> {
         self.evidence.note_attempt(target, view.host().now() - began, reply.as_ref().err().copied());
         // Waiting for a silent manager has been pause enough, and its successor may be ready at any moment.
         if reply.is_err() && view.host().now() - began >= SLOW_FAILURE {
-            self.doublings = 0;
+            self.backoff.reset();
         }
         match reply {
             Err(CallError::Refused(rpc::Refusal::TooLong)) => {

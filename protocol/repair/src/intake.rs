@@ -8,7 +8,7 @@
 use std::cell::RefCell;
 use std::time::Duration;
 
-use larkfs_base::Instant;
+use larkfs_base::{Backoff, Instant};
 use larkfs_host::{Budget, Signal};
 use larkfs_map::View;
 use larkfs_store::Store;
@@ -58,7 +58,7 @@ struct State {
     is_user_loading: bool,
     others_bytes_per_second: Option<f64>,
     next_probe: Instant,
-    probe_pause: Duration,
+    probe_backoff: Backoff,
     /// For each chore, when all that it has asked for is paid for.
     paid_at: [Instant; CHORES],
     sample: Sample,
@@ -122,7 +122,7 @@ impl State {
             is_user_loading: false,
             others_bytes_per_second: None,
             next_probe: now,
-            probe_pause: PROBE_PAUSE_MIN,
+            probe_backoff: Backoff::new(PROBE_PAUSE_MIN, PROBE_PAUSE_MAX),
             paid_at: [Instant::default(); CHORES],
             sample: Sample { began: now, received_bytes_before: received_bytes, own_bytes: 0 },
         }
@@ -174,10 +174,9 @@ impl State {
         *mean += (others - *mean) * SAMPLE_WEIGHT;
 
         if gain >= PROBE_GAIN_MIN {
-            self.probe_pause = PROBE_PAUSE_MIN;
+            self.probe_backoff.reset();
         } else if has_probed {
-            self.next_probe = now + self.probe_pause;
-            self.probe_pause = (self.probe_pause * 2).min(PROBE_PAUSE_MAX);
+            self.next_probe = now + self.probe_backoff.next_pause();
         }
     }
 }

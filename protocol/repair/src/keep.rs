@@ -12,7 +12,7 @@ use std::collections::BTreeMap;
 use std::time::Duration;
 
 use futures::future::select;
-use larkfs_base::{GroupId, NodeId};
+use larkfs_base::{Backoff, GroupId, NodeId};
 use larkfs_host::Task;
 use larkfs_map::{ClusterMap, Group, Petition};
 
@@ -95,7 +95,8 @@ impl Repair {
         let debt = Debt::new(view, &self.0.store);
         debt.reset(view.map().group(id).map_or(0, |group| self.doubt_of(group, slot)), [].iter());
         loop {
-            let (mut pause, wanted) = (RETRY_PAUSE_MIN, self.0.audits_wanted.notified());
+            let (mut backoff, wanted) =
+                (Backoff::new(RETRY_PAUSE_MIN, RETRY_PAUSE_MAX), self.0.audits_wanted.notified());
             loop {
                 let is_filling =
                     view.map().group(id).is_some_and(|group| group.slots[slot].previous.is_some());
@@ -114,10 +115,9 @@ impl Repair {
                 if finding == Finding::Blocked {
                     let changed = view.map_changed().wait_until(|| attendance(&view.map(), id) != before);
                     let _or_look_anyway = host.timeout(host.jitter(BLOCKED_PAUSE), changed).await;
-                    pause = RETRY_PAUSE_MIN;
+                    backoff.reset();
                 }
-                host.sleep(host.jitter(pause)).await;
-                pause = (pause * 2).min(RETRY_PAUSE_MAX);
+                host.sleep(host.jitter(backoff.next_pause())).await;
             }
             debt.reset(0, [].iter());
             rest(wanted).await;
@@ -132,12 +132,12 @@ impl Repair {
             map.group(id).and_then(|group| group.slots.get(slot)).is_none_or(|slot| slot.previous.is_none())
         };
         let petition = Petition::SlotFilled { group: id, version: audited.version, slot };
-        let mut pause = RETRY_PAUSE_MIN * 5;
+        let mut backoff = Backoff::new(RETRY_PAUSE_MIN * 5, RETRY_PAUSE_MAX);
         while !is_filled() {
             let _the_map_will_tell = view.petition(&petition).await;
             view.map_wanted().notify();
-            let _or_ask_again = host.timeout(pause, view.map_changed().wait_until(is_filled)).await;
-            pause = (pause * 2).min(RETRY_PAUSE_MAX);
+            let _or_ask_again =
+                host.timeout(backoff.next_pause(), view.map_changed().wait_until(is_filled)).await;
         }
     }
 }

@@ -7,7 +7,7 @@ use std::net::SocketAddr;
 use std::time::Duration;
 
 use futures::future::{join, join_all, join3};
-use larkfs_base::{NodeId, codec};
+use larkfs_base::{Backoff, NodeId, codec};
 use serde::{Deserialize, Serialize};
 
 use super::wire::Kind;
@@ -126,13 +126,12 @@ impl Rpc {
         let host = &self.0.host;
         let (mut connection, deadline) =
             (host.machine().test_connection(to, size), host.now() + ANSWER_TIME_MAX);
-        let mut pause = POLL_INTERVAL_MIN;
+        let mut backoff = Backoff::new(POLL_INTERVAL_MIN, POLL_INTERVAL_MAX);
         while !connection.is_acknowledged() {
             if host.now() >= deadline {
                 return false;
             }
-            host.sleep(pause).await;
-            pause = (pause * 2).min(POLL_INTERVAL_MAX);
+            host.sleep(backoff.next_pause()).await;
         }
         true
     }
