@@ -5,6 +5,24 @@ Each entry records a design decision: the problem, the options with their number
 
 [bugs/](bugs/README.md) has an entry for each bug that was fixed, and [cost-of-fixes.md](cost-of-fixes.md) what those fixes cost in speed.
 
+## The key decisions
+Read these first.
+
+| Decision | Entry |
+|---|---|
+| Protocol logic does no I/O, so the simulator runs the code that ships. | [execution-model.md](execution-model.md) |
+| A segment never changes, and belongs to one shard. | [segment-ownership.md](segment-ownership.md) |
+| An explicit map places data and metadata. | [placement.md](placement.md) |
+| A lease ends by commit, and never by a guess. | [leases.md](leases.md) |
+| A disk that may be old catches up before it votes. | [old-disks.md](old-disks.md) |
+| Readers pass hot blocks to one another. | [cache.md](cache.md) |
+| One machine writes a file at a time. | [write-tokens.md](write-tokens.md) |
+| The kernel caches under tokens, and no program is watched. | [kernel-caches.md](kernel-caches.md) |
+| A keeper outlives the node. | [keeper.md](keeper.md) |
+| A snapshot is one cut of the whole cluster. | [snapshots.md](snapshots.md) |
+| What a release has stored is read where it lies. | [pinned-formats.md](pinned-formats.md) |
+| Machines that go off hold nothing. | [roles.md](roles.md) |
+
 ## Foundations
 - [execution-model.md](execution-model.md): The protocol runs as async tasks under one lock, with no thread or clock of its own, so the simulator runs the code that ships.
 - [transport.md](transport.md): Connections go one way and are sealed after a Noise handshake. Saves go first on a link because the sender asks the kernel how much is queued.
@@ -74,7 +92,8 @@ Each entry records a design decision: the problem, the options with their number
 - [directory-times.md](directory-times.md): Readers time their own copies of a busy directory's attributes, so those lag by under a second through any fault.
 - [lost-locks.md](lost-locks.md): A lost lock stops every write that may rely on it, and two upgrades of one lock no longer wait for ever.
 
-## The mount and the kernel
+## The former mount
+Its code has been deleted. These entries still say much about Linux.
 - [mount.md](mount.md): larkfs speaks FUSE itself, and a second process, the guard, takes back what the kernel has cached when the node cannot.
 - [mount-point.md](mount-point.md): The bare mount point is immutable, the boot waits for the mount, and programs can save during a shutdown.
 - [page-cache.md](page-cache.md): The first trial of reading through the page cache was 55 times as fast for small reads, but gave torn reads. Direct I/O was kept.
@@ -89,7 +108,7 @@ Each entry records a design decision: the problem, the options with their number
 - [moved-directories.md](moved-directories.md): The guard makes the kernel follow a directory that another machine has moved, so that `..` is right.
 - [owners-and-links.md](owners-and-links.md): Former owners are refused and link counts stay right. Locks on directories cannot be passed between machines.
 
-## The new mount
+## The mount
 - [new-mount-gate.md](new-mount-gate.md): What it must pass before it is the default, and each failure that is left, with its command.
 - [fixed-cases.md](fixed-cases.md): Which of the 386 cases that the old mount passed still pass, and why the others do not.
 - [switching.md](switching.md): The switch has been made and taken back. One revert makes it again, once the gate is passed.
@@ -140,4 +159,5 @@ Each entry records a design decision: the problem, the options with their number
 - [tiny-bounds.md](tiny-bounds.md): Running the simulator with its limits made tiny finds bugs that ordinary seeds cannot reach.
 - [open-bugs.md](open-bugs.md): Every open bug has a test that is expected to fail, and a line in the README. A busy host must not turn either into a false alarm.
 - [lost-verdict.md](lost-verdict.md): One failure of the checker went unrecorded. It was very probably a race that has been cured, and every failing history is now kept.
+- [renamed-tests.md](renamed-tests.md): The former names of tests that could be read only after their neighbours.
 - [lab.md](lab.md): A router namespace gives 1,000 nodes capped links on one host, and the benchmark reports even if a mount hangs.

@@ -441,7 +441,7 @@ mod tests {
 
     #[test]
     #[ignore = "takes minutes"]
-    fn nor_among_three_nodes() {
+    fn write_tokens_are_safe_among_three_nodes() {
         println!("{} states", prove(TokenModel { nodes: 3, ..SMALL }));
     }
 

@@ -38,7 +38,7 @@ fn a_repair_ends_while_shards_have_no_room() {
 /// Two nodes go on making room to rebuild in. Its cause has not been traced.
 #[larkfs_bugs::race(B4, "never became healthy")]
 #[test]
-fn and_after_a_retirement_and_the_loss_of_the_council() {
+fn a_repair_ends_after_a_retirement_and_the_loss_of_the_council() {
     let scenario = Scenario::draw(772075).with_retirement().with_disaster();
     hold_every_promise(&["followed a disaster, the cluster never became healthy"], [scenario]);
 }
@@ -52,7 +52,7 @@ fn no_call_waits_over_five_seconds_for_room() {
 
 #[larkfs_bugs::race(B5, "stalled another node")]
 #[test]
-fn nor_behind_a_sick_disk() {
+fn no_call_waits_over_five_seconds_behind_a_sick_disk() {
     let lone = |seed| Scenario::draw(seed).with_lone_sickness(Duration::from_secs(14));
     hold_every_promise(STALLED, [165, 8500008, 8500225, 8500251].map(lone));
 }

@@ -109,7 +109,7 @@ mod tests {
     }
 
     #[test]
-    fn nor_does_one_of_three_that_has_been_given_up_on() {
+    fn one_disk_of_three_that_has_been_given_up_on_strands_nothing() {
         assert_eq!(stranded(&[(2, 32)], 1), 0);
     }
 }

@@ -22,7 +22,7 @@ fn a_working_directory_follows_a_move_and_a_removal() {
 }
 
 #[test]
-fn and_each_move_that_its_own_program_makes() {
+fn a_working_directory_follows_each_move_that_its_own_program_makes() {
     let (_world, [mover, worker, ..]) = cluster();
     mover.run(async |it| it.mkdir("0").await.unwrap());
     let program = Rc::new(worker.run(async |it| it.chdir("0").await.unwrap()));
@@ -37,7 +37,7 @@ fn and_each_move_that_its_own_program_makes() {
 
 /// A shard announces its first move to everybody.
 #[test]
-fn and_a_move_out_of_the_shard_into_which_its_own_node_has_just_moved_it() {
+fn a_working_directory_follows_a_move_out_of_a_shard_that_it_has_just_entered() {
     let (world, [mover, worker, maker, ..]) = cluster();
     maker.run(async |it| it.mkdir("inbox").await.unwrap());
     for turn in 0..4 {
@@ -54,7 +54,7 @@ fn and_a_move_out_of_the_shard_into_which_its_own_node_has_just_moved_it() {
 }
 
 #[test]
-fn and_a_move_that_its_node_has_missed() {
+fn a_working_directory_follows_a_move_that_its_node_has_missed() {
     let (world, [mover, .., worker]) = cluster();
     mover.run(async |it| it.mkdir("shot").await.unwrap());
     let program = worker.run(async |it| it.chdir("shot").await.unwrap());
@@ -78,7 +78,7 @@ fn a_busy_directory_shows_the_time_of_each_change_at_once() {
 }
 
 #[test]
-fn but_walks_through_it_seldom_ask_its_manager() {
+fn walks_through_a_busy_directory_seldom_ask_its_manager() {
     let (_world, [publisher, reader, ..]) = cluster();
     publisher.run(async |it| it.mkdir("frames").await.unwrap());
     for path in ["frames/a", "frames/b"] {

@@ -202,7 +202,7 @@ fn readers_of_a_growing_file_see_no_old_byte_and_no_padding() {
 }
 
 #[test]
-fn nor_do_those_of_one_that_is_also_truncated() {
+fn readers_amid_appends_and_truncations_see_no_old_byte_and_no_padding() {
     race_on_contents(true);
 }
 

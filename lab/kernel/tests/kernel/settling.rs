@@ -30,7 +30,7 @@ fn a_copy_goes_on_past_the_old_end() {
 
 /// The writer does not wait for ever for a kernel to take the new size.
 #[test]
-fn so_it_does_if_the_threads_of_its_node_get_no_core_for_seconds() {
+fn a_copy_goes_on_past_the_old_end_though_its_node_gets_no_core_for_seconds() {
     const PAGE: usize = 4096;
     let stall_max = Duration::from_secs(5);
     let (_world, [writer, reader, ..]) = cluster_with(Settings { seed: 0, is_recent: true, stall_max });

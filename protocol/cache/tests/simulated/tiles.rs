@@ -69,7 +69,7 @@ fn losing_a_node_costs_readers_of_hot_tiles_about_its_share() {
 
 #[larkfs_bugs::open(B6, "losing one node cost")]
 #[test]
-fn and_so_it_does_readers_of_cold_tiles() {
+fn losing_a_node_costs_readers_of_cold_tiles_about_its_share() {
     let cost = cost_of_a_node(false);
     assert!(cost <= 2.0, "losing one node cost {cost:.1}/N");
 }

@@ -378,7 +378,7 @@ fn shards_stay_on_large_disks_when_small_ones_become_the_majority() {
 }
 
 #[test]
-fn and_so_do_shards_that_span_zones() {
+fn shards_that_span_zones_stay_on_large_disks_among_small_ones() {
     let (mut map, absences) = (cluster_of(15), Absences::default());
     map.members.iter_mut().for_each(|(node, member)| member.zone = Some(format!("zone {}", node.0 % 3)));
     settle(&mut map, &absences, true);

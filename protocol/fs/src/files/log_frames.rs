@@ -95,7 +95,7 @@ mod tests {
     }
 
     #[test]
-    fn so_it_is_if_the_kernel_splits_each_write() {
+    fn only_the_last_write_ends_a_commit_whose_writes_the_kernel_splits() {
         let mut frames = LogFrames::default();
         let pieces = [(32, 3, true), (35, 21, false), (56, 4040, true), (4096, 56, false)];
         let ends = pieces.map(|(at, len, goes_on)| frames.note_write(at, &vec![1; len].into(), goes_on));

@@ -82,7 +82,7 @@ fn a_file_of_many_pieces_is_read_overwritten_and_patched() {
 
 #[test]
 #[ignore = "takes a minute or two"]
-fn so_is_a_file_of_a_million_pieces() {
+fn a_file_of_a_million_pieces_is_read_overwritten_and_patched() {
     overwrite_scattered_file(1_000_000);
 }
 

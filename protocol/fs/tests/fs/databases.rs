@@ -87,7 +87,7 @@ fn nobody_trusts_the_memory_of_a_machine_that_has_just_lost_its_lock() {
 }
 
 #[test]
-fn nor_that_of_a_neighbour_whose_lock_another_machine_has_taken_meanwhile() {
+fn nobody_trusts_the_memory_of_a_neighbour_whose_lock_another_machine_has_taken() {
     for (seed, database) in (0..).zip(DATABASES) {
         let (world, ws) = cluster(seed, 5);
         let ino = database.create(&ws[0]);

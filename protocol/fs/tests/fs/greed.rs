@@ -91,7 +91,7 @@ fn the_user_whose_listings_take_the_memory_is_the_one_who_gets_the_error() {
 }
 
 #[test]
-fn and_so_is_one_who_has_thousands_of_uids() {
+fn a_user_with_thousands_of_uids_gets_the_error_when_his_listings_take_the_memory() {
     let (_world, ws) = cluster(93, 3);
     let dir = ws[0].mkdir(Ino::ROOT, "d");
     ws[0].run(async move |fs| {

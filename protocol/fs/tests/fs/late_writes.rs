@@ -85,7 +85,7 @@ fn an_absentees_change_lands_on_no_save_not_even_one_that_repeats_the_old_bytes(
 }
 
 #[test]
-fn nor_does_that_of_a_program_which_has_gone_or_on_a_file_that_was_made_anew() {
+fn a_late_change_lands_on_no_save_if_its_program_has_gone_or_its_file_was_made_anew() {
     for absence @ Absence { ws, ino, handle, .. } in &Vec::from_iter(Absence::all()) {
         ws[4].release(*handle);
         let anew = ws[1].open_emptied(*ino);
@@ -256,7 +256,7 @@ fn a_second_run_is_not_blamed_for_the_first_whenever_that_node_returns() {
 }
 
 #[test]
-fn nor_does_one_that_has_waited_for_its_shard() {
+fn a_change_that_has_waited_for_its_shard_lands_on_no_later_save() {
     for (seed, open) in (9..).zip(OPENINGS) {
         let (world, ws) = cluster(seed, 12);
         let ino = ws[0].save(Ino::ROOT, "frame", "saved".into());
@@ -295,7 +295,7 @@ fn a_program_mends_no_loss_of_writes_that_came_after_its_open() {
 
 /// No recall waits for pages from before a lapse.
 #[test]
-fn nor_do_stores_that_come_in_only_after_their_node_has_had_the_token_again() {
+fn old_stores_land_on_no_save_though_their_node_has_had_the_token_again() {
     two_runs(25, |world, [first, second], ino| {
         let handle = Way::WrittenBackStore.change(first, ino, 1, b'Y');
         first.kernel.store(ino, |bytes| bytes[0] = b'X');

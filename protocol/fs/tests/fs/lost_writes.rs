@@ -132,7 +132,7 @@ fn a_file_that_has_lost_writes_replaces_nothing_until_it_is_made_anew() {
 }
 
 #[test]
-fn nor_does_another_node_rename_such_a_file_into_place() {
+fn another_node_cannot_rename_a_file_with_lost_writes_into_place() {
     let (world, ws) = cluster(8, 5);
     ws[0].save(ROOT, "scene", "old".into());
     kill_writer(&world, &ws, &[ws[0].save(ROOT, "scene.new", Bytes::new())]);
@@ -141,7 +141,7 @@ fn nor_does_another_node_rename_such_a_file_into_place() {
 }
 
 #[test]
-fn nor_straight_after_a_close_that_found_no_room() {
+fn a_file_replaces_nothing_straight_after_a_close_that_found_no_room() {
     let (world, ws) = small_cluster();
     let [_, ino] = ["scene", "scene.new"].map(|name| ws[1].save(ROOT, name, noise(0, BIG)));
     let filler = fill(&world, &ws);
@@ -154,7 +154,7 @@ fn nor_straight_after_a_close_that_found_no_room() {
 }
 
 #[test]
-fn but_a_version_that_another_node_has_made_since_is_not_held_back() {
+fn a_version_that_another_node_has_made_since_a_loss_is_not_held_back() {
     let (world, ws) = cluster(10, 5);
     let [_, early, late] = ["scene", "early", "late"].map(|name| ws[0].save(ROOT, name, "old".into()));
     let make_anew = |ino| {
@@ -171,7 +171,7 @@ fn but_a_version_that_another_node_has_made_since_is_not_held_back() {
 }
 
 #[test]
-fn nor_on_the_node_that_dropped_the_writes() {
+fn a_later_version_is_not_held_back_on_the_node_that_dropped_the_writes() {
     let (world, ws) = cluster(16, 5);
     let shot = ws[0].mkdir(ROOT, "shot");
     let [_, early, late, before] =
@@ -193,7 +193,7 @@ fn nor_on_the_node_that_dropped_the_writes() {
 }
 
 #[test]
-fn but_an_emptying_that_came_before_the_loss_mends_nothing() {
+fn an_emptying_that_came_before_the_loss_mends_nothing() {
     let (world, ws) = cluster(17, 5);
     let [_, ino] = ["scene", "new"].map(|name| ws[0].save(ROOT, name, "old".into()));
     let _kept_open = ws[4].open(ino, Access::Read);
@@ -259,7 +259,7 @@ fn touch_accepts_a_file_on_the_node_that_dropped_its_writes() {
 }
 
 #[test]
-fn nor_is_one_that_has_been_put_back_from_a_backup_with_its_old_time() {
+fn a_file_that_is_put_back_from_a_backup_with_its_old_time_is_not_held_back() {
     let (world, ws) = cluster(12, 5);
     let [_, ino] = ["scene", "restored"].map(|name| ws[0].save(ROOT, name, "old".into()));
     kill_writer(&world, &ws, &[ino]);
@@ -277,7 +277,7 @@ fn nor_is_one_that_has_been_put_back_from_a_backup_with_its_old_time() {
 }
 
 #[test]
-fn nor_is_a_file_renamed_into_place_whose_writer_is_still_away() {
+fn no_file_is_renamed_into_place_while_its_writer_is_away() {
     let (world, ws) = cluster(8, 5);
     ws[0].save(ROOT, "scene", "old".into());
     kill_writer(&world, &ws, &[ws[0].save(ROOT, "scene.new", Bytes::new())]);
@@ -386,7 +386,7 @@ fn a_live_program_loses_nothing_with_a_killed_one_that_wrote_before_it() {
 }
 
 #[test]
-fn nor_with_one_that_has_closed_the_file_on_a_full_cluster() {
+fn a_live_program_loses_nothing_with_one_that_has_closed_the_file_on_a_full_cluster() {
     let (world, ws) = small_cluster();
     let ino = ws[0].save(ROOT, "log", Bytes::new());
     let [closed, handle] = [(); 2].map(|()| ws[4].open_with_token(ino));

@@ -89,7 +89,7 @@ fn a_file_whose_writer_has_just_gone_replaces_no_other_but_can_be_moved() {
 }
 
 #[test]
-fn nor_does_one_that_takes_the_old_name_while_the_rename_waits_for_another_files_writer() {
+fn a_rename_that_waits_for_a_writer_also_checks_a_file_that_takes_the_old_name_meanwhile() {
     let job = Job::new(18);
     job.write(4, job.handle);
     job.world.cut(&job.ws[1].computer, &job.ws[4].computer);
@@ -129,7 +129,7 @@ fn a_file_that_was_only_opened_is_not_held_back() {
 }
 
 #[test]
-fn nor_is_one_that_could_have_been_mapped() {
+fn a_file_that_only_could_have_been_mapped_is_not_held_back() {
     let job = Job::new(13);
     job.ws[4].open(job.ws[0].save(ROOT, "draft", "saved".into()), Access::ReadWrite);
     job.lose_writer();
@@ -138,7 +138,7 @@ fn nor_is_one_that_could_have_been_mapped() {
 
 /// Its writer goes before the kernel has released the handle.
 #[test]
-fn nor_is_one_that_has_been_written_and_closed() {
+fn a_file_that_has_been_written_and_closed_is_not_held_back() {
     let job @ Job { handle, .. } = Job::with(26, Access::ReadWrite);
     job.write(4, handle);
     job.ws[4].run(async move |fs| fs.flush(handle, None).await).unwrap();
@@ -162,7 +162,7 @@ fn a_writer_whose_lease_lapses_during_its_rename_is_not_refused() {
 }
 
 #[test]
-fn nor_is_one_whose_last_write_has_just_been_saved_unasked() {
+fn a_writer_whose_last_write_has_just_been_saved_unasked_is_not_refused() {
     let job = Job::new(19);
     job.write(4, job.handle);
     job.world.run_for(Duration::from_millis(1100));
@@ -237,7 +237,7 @@ fn a_file_whose_mapping_was_only_read_is_not_held_back() {
 
 /// Its `rename` has no commit to make, with which the writer could leave the list.
 #[test]
-fn nor_is_one_that_its_writer_has_renamed_since_its_last_write() {
+fn a_file_that_its_writer_has_renamed_since_its_last_write_is_not_held_back() {
     let job = Job::new(15);
     job.write(4, job.handle);
     job.fsync(4, job.handle).unwrap();
@@ -395,7 +395,7 @@ fn a_mapping_counts_as_unsaved_for_as_long_as_it_has_pages() {
 
 /// Once a page has been filled, a program can store to it without a word to the node.
 #[test]
-fn nor_does_one_whose_first_page_was_filled_just_as_its_manager_lost_its_majority() {
+fn a_mapping_counts_as_unsaved_though_it_was_filled_just_as_its_manager_lost_its_majority() {
     let job @ Job { handle, .. } = Job::with(14, Access::ReadWrite);
     job.write(4, handle);
     job.fsync(4, handle).unwrap();
@@ -461,7 +461,7 @@ fn a_dead_writer_does_not_keep_its_directory_from_moving() {
 
 /// W19. Python's `shutil.move` opens the original, empties the target, and copies.
 #[test]
-fn nor_does_a_program_that_copies_when_its_rename_fails_replace_a_saved_file_with_a_part() {
+fn a_program_that_copies_when_its_rename_fails_replaces_no_saved_file_with_a_part() {
     let job = Job::new(23);
     job.write(4, job.handle);
     job.fsync(4, job.handle).unwrap();
@@ -506,7 +506,7 @@ fn an_fsync_beside_a_steady_writer_on_a_slow_link_ends_once_the_earlier_writes_a
 }
 
 #[test]
-fn so_does_a_rename_of_that_writers_file() {
+fn a_rename_of_a_steady_writers_file_ends_once_the_earlier_writes_are_saved() {
     call_beside_a_steady_writer(async |fs, dir, _| fs.mv(dir, b"take", dir, b"old", true).await);
 }
 

@@ -30,7 +30,7 @@ fn a_machine_can_read_its_own_unsaved_appends_on_a_full_cluster() {
 
 /// Another machine's append may be saved first, once there is room.
 #[test]
-fn but_no_read_on_a_full_cluster_shows_an_append_at_a_place_that_it_does_not_get() {
+fn no_read_on_a_full_cluster_shows_an_append_at_a_place_that_it_does_not_get() {
     let (world, ws) = cluster_with_disks(15, 5, 8 * MIB as u64);
     ws[1].save(Ino::ROOT, "ballast", noise(99, 8 * MIB));
     let ino = ws[0].save(Ino::ROOT, "log", Bytes::new());

@@ -126,7 +126,7 @@ fn moving_a_directory_whose_shard_is_down_holds_up_nobody_else() {
 }
 
 #[test]
-fn nor_does_moving_a_file_out_of_it() {
+fn moving_a_file_out_of_a_directory_whose_shard_is_down_holds_up_nobody_else() {
     rename_beside_a_shard_that_is_down(false);
 }
 

@@ -81,7 +81,7 @@ fn a_fill_behind_a_strike_off_holds_up_no_roll_call() {
 }
 
 #[test]
-fn nor_does_a_fill_behind_an_intent_whose_answer_was_lost() {
+fn a_fill_behind_an_intent_whose_answer_was_lost_holds_up_no_roll_call() {
     for seed in 0..4 {
         let studio = Studio::new(seed);
         let Studio { world, ws, elsewhere, pack, .. } = &studio;

@@ -132,7 +132,7 @@ fn those_that_come_within_reach_as_they_form_a_council_stop_or_catch_up() {
 
 /// The real leaders then write to the old replicas before a hello has passed.
 #[test]
-fn nor_do_they_harm_the_real_shards_if_that_is_just_as_their_duties_are_moved() {
+fn early_backups_that_start_just_as_their_duties_are_moved_harm_no_real_shard() {
     for (seed, early_s) in [(119, 0.1), (120, 0.0), (0, 0.05), (1, 0.05)] {
         let case = Case::new(seed, WITHOUT_FOUNDER, DiskImage::clone);
         case.start_restored(LOST_AFTER.as_secs_f64() - OFF_S - early_s);

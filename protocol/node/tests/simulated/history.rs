@@ -105,7 +105,7 @@ fn scheduled_history_makes_way_for_saves_and_pinned_history_does_not() {
 
 /// Small files live in their inodes, so their history fills the five disks of one shard while the rest stay empty.
 #[test]
-fn nor_does_history_that_is_all_metadata_cost_a_save() {
+fn history_that_is_all_metadata_costs_no_save() {
     const FILES: usize = 200;
     let studio = small_studio(3, 12, 8 * MIB);
     order(&studio, Order::Schedule(Some(vec![Tier { interval_seconds: 1, keep: 400 }])));

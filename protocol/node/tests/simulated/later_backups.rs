@@ -88,7 +88,7 @@ fn a_machine_that_is_restored_from_a_later_backup_than_the_cluster_waits_until_i
 }
 
 #[test]
-fn so_does_one_whose_network_comes_up_after_it() {
+fn a_later_backup_whose_network_comes_up_late_waits_until_it_is_emptied() {
     for seed in 0..8 {
         let (project, tuesday) = restored_to_monday(seed, 3);
         let studio = &project.studio;
@@ -139,7 +139,7 @@ fn later_directories_that_are_moved_back_in_turn_keep_their_files() {
 
 /// The machine may have run on an old directory by accident, and this be the only copy of what was saved on Tuesday.
 #[test]
-fn but_a_later_disk_that_is_no_copy_still_stops_the_cluster() {
+fn a_later_disk_that_is_no_copy_stops_the_cluster() {
     let mut project = Project::save(0, 3, &SIZES);
     let monday = back_up(&project.studio);
     back_up(&project.studio);
@@ -154,7 +154,7 @@ fn but_a_later_disk_that_is_no_copy_still_stops_the_cluster() {
 
 /// A change of owner makes a disk look like a copy.
 #[test]
-fn and_so_does_a_copy_if_only_some_machines_have_gone_back() {
+fn a_later_copy_stops_the_cluster_if_only_some_machines_have_gone_back() {
     let project = Project::save(0, 3, &SIZES);
     let studio = &project.studio;
     let snapshots = [0, 1].map(|index| studio.computers[index].disk().copy());
@@ -260,7 +260,7 @@ fn a_later_backup_with_the_very_same_map_never_votes() {
 
 /// It does not show that it is a copy.
 #[test]
-fn nor_does_a_later_snapshot() {
+fn a_later_snapshot_of_a_volume_never_votes() {
     a_later_disk_with_the_same_map_is_found_old(snapshot_at_once);
 }
 

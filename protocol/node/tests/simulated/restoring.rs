@@ -378,7 +378,7 @@ fn copy_a_shard_between_a_move_and_the_deletion(studio: &Studio) -> Vec<DiskImag
 }
 
 #[test]
-fn and_so_does_one_whose_shard_was_copied_between_the_move_and_the_deletion() {
+fn a_file_whose_shard_was_copied_between_the_move_and_the_deletion_comes_back() {
     let studio = &Studio::up(4, 12);
     restore(studio, &copy_a_shard_between_a_move_and_the_deletion(studio), &Vec::from_iter(0..12));
     ask(studio, 0, &[], true).unwrap();
@@ -388,7 +388,7 @@ fn and_so_does_one_whose_shard_was_copied_between_the_move_and_the_deletion() {
 
 /// The command that founds the council anew also accepts each loss as soon as it is found, and copying takes longer.
 #[test]
-fn even_if_its_loss_is_accepted_before_it_has_been_copied_back() {
+fn a_moved_file_comes_back_though_its_loss_is_accepted_before_it_has_been_copied_back() {
     let project = Project { studio: Studio::up(4, 12), files: Vec::new() };
     let studio = &project.studio;
     for (index, backup) in copy_a_shard_between_a_move_and_the_deletion(studio).iter().enumerate() {
@@ -408,7 +408,7 @@ fn even_if_its_loss_is_accepted_before_it_has_been_copied_back() {
 
 /// The command tells the operator to delete the files that it names.
 #[test]
-fn nor_is_it_named_as_lost_before_it_has_been_copied_back() {
+fn a_moved_file_is_not_named_as_lost_before_it_has_been_copied_back() {
     let project = Project { studio: Studio::up(4, 12), files: Vec::new() };
     let studio = &project.studio;
     for (index, backup) in copy_a_shard_between_a_move_and_the_deletion(studio).iter().enumerate() {
@@ -431,7 +431,7 @@ fn nor_is_it_named_as_lost_before_it_has_been_copied_back() {
 
 /// Machines that are off have the old places of the files. Every shard has checked its files meanwhile.
 #[test]
-fn nor_while_machines_are_off_that_it_may_be_copied_back_from() {
+fn a_moved_file_is_not_named_as_lost_while_machines_that_may_have_it_are_off() {
     let project = Project { studio: Studio::up(4, 12), files: Vec::new() };
     let studio = &project.studio;
     let backups = copy_a_shard_between_a_move_and_the_deletion(studio);
@@ -464,7 +464,7 @@ pub fn is_loss_final(studio: &Studio) -> bool {
 }
 
 #[test]
-fn but_files_that_no_machine_has_are_named_at_once() {
+fn files_that_no_machine_has_are_named_at_once() {
     let studio = &restore_half_from_before_a_packing();
     assert!(studio.status(0).health == Verdict::Lost && is_loss_final(studio));
 }

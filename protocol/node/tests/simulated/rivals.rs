@@ -119,7 +119,7 @@ fn a_rival_that_is_named_while_it_opens_its_disk_is_taken_in() {
 
 /// The one that has opened its disk is reason enough to found anew, and the map does not wait for the other.
 #[test]
-fn and_so_is_one_that_opens_its_disk_later_than_the_rest_of_its_side() {
+fn a_rival_that_opens_its_disk_later_than_the_rest_of_its_side_is_taken_in() {
     let project = Project::save(1, 7, &[KIB; 3]);
     let studio = &project.studio;
     studio.world.partition(&studio.computers[5..]);

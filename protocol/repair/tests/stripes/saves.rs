@@ -352,7 +352,7 @@ fn three_nodes_save_without_a_full_disk_though_others_have_taken_some_of_a_secon
 }
 
 #[test]
-fn but_not_without_the_first_to_fill_of_three_disks_that_others_have_made_equally_small() {
+fn three_nodes_with_equally_small_disks_do_not_save_without_the_first_to_fill() {
     let rig = Rig::roomy(3, 0);
     for (index, kibibytes) in [(1, 20_000), (2, 19_600), (3, 20_000)] {
         rig.nodes[index].computer.disk().set_capacity(kibibytes * KIB as u64);
@@ -469,7 +469,7 @@ fn a_file_waits_for_deletes_with_each_segment() {
 }
 
 #[test]
-fn and_it_is_not_refused_for_its_earlier_waits_while_the_live_data_fits() {
+fn a_file_is_not_refused_for_its_earlier_waits_while_the_live_data_fits() {
     let saved = save_amid_late_deletes(|disks| Space { used_bytes: disks.usable_bytes / 10 * 9, ..disks });
     assert_eq!(saved, 4);
 }

@@ -241,7 +241,7 @@ fn an_idle_group_notices_a_follower_that_is_wound_back_to_before_it_had_a_replic
 }
 
 #[test]
-fn and_a_leader_that_is_wound_back_so_far() {
+fn an_idle_group_notices_a_leader_that_is_wound_back_to_before_it_had_a_replica() {
     let (mut cluster, image) = take_old_disk_into_group(&[OLD, 0, 1]);
     wind_back(&mut cluster, &image);
     cluster.settle(SHARD, ms(10_000));
