@@ -24,7 +24,7 @@ use crate::volume::Volume;
 const READY_LIMIT: Duration = Duration::from_secs(180);
 const EXIT_LIMIT: Duration = Duration::from_secs(60);
 const PROBE_LIMIT: Duration = Duration::from_secs(20);
-const PROGRAM_LINK: &str = "program";
+const PROGRAM_LINK: &str = "larkfs";
 const MAX_SEEDS: usize = 8;
 const FLIP_TRIES: usize = 100;
 const LOG_LINES_SHOWN: usize = 15;
@@ -185,6 +185,13 @@ impl Node<'_> {
         std::os::unix::fs::symlink(program, &link).at(&link)
     }
 
+    /// Runs `larkfs restart`. That takes up a newly installed program only if the node was started after an `install`.
+    pub fn restart_in_place(&self) -> Result<()> {
+        let (limit, mut command) = (READY_LIMIT.as_secs().to_string(), self.command(self.cluster.binary()));
+        run_with(command.args(["restart", "--wait", &limit]).arg(self.mount()), "", 2 * READY_LIMIT)?;
+        self.processes(Scope::WithGuard).map(drop)
+    }
+
     /// Like `start`, with further options for this one run.
     pub fn start_with(&self, options: &[&str]) -> Result<()> {
         // The mount stays, with its keeper, for the next node to take over.
@@ -202,8 +209,8 @@ impl Node<'_> {
             fs::create_dir_all(&dir).at(&dir)?;
         }
         let log = File::options().create(true).append(true).open(self.log_file()).at(&self.dir())?;
-        let mut command = self
-            .command(fs::read_link(self.dir().join(PROGRAM_LINK)).unwrap_or(self.cluster.binary().into()));
+        let link = self.dir().join(PROGRAM_LINK);
+        let mut command = self.command(if link.is_symlink() { &link } else { self.cluster.binary() });
         command
             .arg("node")
             .arg("--data")

@@ -129,6 +129,7 @@ impl State {
             condition: Default::default(),
             is_forgotten: false,
             machine_tag: 0,
+            is_restarting: false,
             role: Default::default(),
             lease_state: match lease {
                 Phase::Live => LeaseState::Live,

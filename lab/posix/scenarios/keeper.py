@@ -9,7 +9,7 @@ import time
 from pathlib import Path
 
 from actors import Actor
-from scenario import down, equal, eventually, fault, main, save, scenario, sh
+from scenario import children_of, down, equal, eventually, fault, main, save, scenario, sh
 
 MIB = 1 << 20
 # Longer than a lease.
@@ -221,6 +221,32 @@ def a_planned_restart_only_delays_a_program_that_is_writing(a, b, *_):
         equal(job.answer(), None)
         job.does("os.close(log)")
         job.gets((a / "log").stat().st_size, "count")
+
+
+@scenario
+def larkfs_restart_keeps_all_that_programs_hold_and_renews_the_keeper(a, b, *_):
+    (a / "mapped").write_text("old")
+    begin = "whole, part = (os.open(name, O_RDWR | O_CREAT) for name in ('whole', 'part'))"
+    with Actor(b, begin) as job, Actor(a, begin) as waiter, Actor(a, begin) as poller, Actor(b) as copier:
+        job.does("fcntl.flock(whole, fcntl.LOCK_EX), fcntl.lockf(part, fcntl.LOCK_EX, 5)")
+        job.does("m, log = Mapping(os.open('mapped', O_RDWR), 3, True), os.open('log', O_WRONLY | O_CREAT)")
+        waiter.begins("fcntl.flock(whole, fcntl.LOCK_EX)")
+        poller.begins("while libc.lockf(part, os.F_TEST, 0) and libc.lockf(part, os.F_TLOCK, 0): pass", is_question=False)
+        copier.does("Path('source').write_text('bytes')", "f, null = os.open('source', 0), os.open('/dev/null', O_WRONLY)")
+        copier.begins("while os.sendfile(null, f, 0, 9) == 5: pass", is_question=False)
+        for count in range(2):
+            job.does(f"m.store(0, b'{count}'), os.write(log, b'{count}')")
+            former, node = keeper_of(b), fault("restart-in-place", 1)
+            assert keeper_of(b) != former and fault("none", 1) == node
+            for other in waiter, poller, copier:
+                assert not other.has_answered(0.1), f"a call ended, with {other.answer()}"
+            job.gets(b"%dld" % count, "m.load(0, 3)")
+            job.gets(str(b), "os.getcwd()")
+            eventually(lambda former=former: not Path(f"/proc/{former}/fd/0").exists())
+        equal(len(children_of(node)), 1)
+        job.does("os.close(log), fcntl.flock(whole, fcntl.LOCK_UN), fcntl.lockf(part, fcntl.LOCK_UN)")
+        equal([waiter.answer(), poller.answer()], [None, None])
+        equal([(a / name).read_text() for name in ("mapped", "log")], ["1ld", "01"])
 
 
 main()

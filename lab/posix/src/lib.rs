@@ -189,6 +189,7 @@ fn serve(cluster: &Cluster, line: &str) -> Result<Option<u32>> {
         "start" => node.start()?,
         // A trial write would fail for as long as a lock is lost there.
         "restart" => node.start().and_then(|()| node.wait_mounted())?,
+        "restart-in-place" => node.restart_in_place()?,
         "await-health" => cluster.wait_healthy()?,
         "none" => {}
         _ => panic!("no such fault: {fault}"),

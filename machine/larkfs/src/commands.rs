@@ -5,6 +5,7 @@ mod check;
 mod files;
 mod loss;
 mod members;
+mod restart;
 mod restore;
 mod snapshots;
 mod status;
@@ -188,9 +189,32 @@ pub enum Command {
     ///
     /// Ask `larkfs may-stop` before each wave. The caches come last, and can go at any time.
     Waves(Via),
-    /// Stop every node of the cluster, as before an upgrade or a planned power cut.
+    /// Start this machine's node and keeper again, from the program that is now at their path.
     ///
-    /// Each node unmounts and saves, and none leaves until all have. The stop goes on if this command is interrupted.
+    /// Programs only notice a pause: their open files, mappings, locks and unsaved writes survive. The options are
+    /// read again. If the program could not take over, the node goes on as it was. A store first waits for its turn.
+    /// Exits with 0 once the new node serves, 1 if its turn has not come, 2 if writes were lost, and 3 on an error.
+    Restart {
+        /// How long to wait for the node's turn.
+        #[arg(long, value_name = "SECONDS", default_value = "120", value_parser = crate::units::parse_seconds_or_zero)]
+        wait: Duration,
+        // It saves the wait for a turn. It is off because files may then wait until this node is back. Turn it on where no
+        // turn can come, as in a cluster of one or two, or of three with one down. See journal/restarts.md.
+        /// Restart even if the others cannot do without this node. Their calls may wait meanwhile.
+        #[arg(long)]
+        out_of_turn: bool,
+        /// Restart the node that has this configuration FILE, in place of naming its mount.
+        #[arg(long, value_name = "FILE")]
+        config: Option<PathBuf>,
+        /// Comes from that file.
+        #[arg(long, hide = true)]
+        data: Option<PathBuf>,
+        #[command(flatten)]
+        via: Via,
+    },
+    /// Stop every node of the cluster, as before a planned power cut.
+    ///
+    /// Each node saves, and none leaves until all have. The stop goes on if this command is interrupted.
     /// Exits with 0 if all have saved, 1 if some could not be reached, 2 if some gave up writes, and 3 on an error.
     Stop {
         /// Required. To stop one node, use `systemctl stop larkfs` or send it SIGTERM.
@@ -281,6 +305,9 @@ impl Command {
             Command::Changes { a, b, via } => block_on(snapshots::list_changes(&via, [&a, &b]))?,
             Command::Scratch { json, dir } => block_on(restore::mark_as_scratch(&dir, json))?,
             Command::Stop { via, .. } => return stop::run(&via),
+            Command::Restart { wait, out_of_turn, data, via, .. } => {
+                return restart::run(&Via { mount: data.or(via.mount), ..via }, wait, !out_of_turn);
+            }
             Command::MayStop { nodes, cancel: true, via, .. } => turns::give_up(&via, &nodes)?,
             Command::MayStop { nodes, wait, via, .. } => {
                 return turns::take(&via, &nodes, wait.unwrap_or_default());

@@ -61,6 +61,20 @@ pub enum Request {
     Waves,
     /// The answer is the address that the node advertises, and a test for each of these.
     TestPaths(Vec<SocketAddr>),
+    /// A command of any later release may send this, and the next.
+    Restart {
+        needs_turn: bool,
+    },
+    /// The answer is the node's version, once it serves its mount and has finished any restart.
+    ServingVersion,
+}
+
+#[derive(Serialize, Deserialize)]
+pub enum Restart {
+    /// With what to wait for.
+    NotYet(String),
+    /// The old process answers nothing after this.
+    Begun { has_saved_all: bool },
 }
 
 pub struct Listener(UnixListener);
@@ -166,7 +180,8 @@ fn socket_path(data: &impl AsFd) -> PathBuf {
 /// For a command that names no mount.
 pub fn only_mount() -> Result<PathBuf> {
     match &mounts()?[..] {
-        [(_, mount)] => Ok(mount.clone()),
+        // A node's mount may be bound elsewhere too, or lie on top of a dead one.
+        [(data, mount), others @ ..] if others.iter().all(|(it, _)| it == data) => Ok(mount.clone()),
         [] => bail!("no larkfs is mounted here: start a node, or give its data directory"),
         [(_, first), ..] => bail!("there are several larkfs mounts: name one, such as {}", first.display()),
     }

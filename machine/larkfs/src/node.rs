@@ -12,18 +12,18 @@ pub mod port;
 mod pulse;
 mod readiness;
 mod site;
+mod successor;
 mod turn;
 
 use std::cell::OnceCell;
-use std::os::unix::process::CommandExt;
 use std::path::Path;
 use std::pin::pin;
-use std::process::Command;
 use std::rc::Rc;
 use std::sync::Arc;
 use std::time::Duration;
 
 use anyhow::{Result, anyhow, bail};
+use larkfs_base::Build;
 use larkfs_host::rpc::Rpc;
 use larkfs_mount::Logic;
 use larkfs_net::Network;
@@ -35,7 +35,8 @@ pub use self::home::NotAtHome;
 use self::inbox::{Inbox, News, Post};
 use self::readiness::Readiness;
 use self::site::Site;
-use crate::control::Request;
+pub use self::successor::Predecessor;
+use crate::control::{Request, Restart};
 use crate::history_channel::Server;
 use crate::options::NodeOptions;
 use crate::{address, http, key_file};
@@ -59,6 +60,9 @@ struct Parts {
 pub fn run(options: NodeOptions) -> Result<()> {
     prepare_process();
     larkfs_stripe::self_test()?;
+    if let Some(predecessor) = &options.could_replace {
+        return predecessor.agree_to_replace(&options);
+    }
     let readiness = Readiness::start(options.boot_wait)?;
     let Site { mount, disk, network, threads, address, mut address_watch, http, listener, config } =
         Site::claim(&options)?;
@@ -81,7 +85,7 @@ pub fn run(options: NodeOptions) -> Result<()> {
     follow_seeds_until_joined(&baton, &options)?;
     http.map(|listener| http::serve(listener, baton.clone(), options.http_paths)).transpose()?;
 
-    let mut is_serving = false;
+    let (mut is_serving, mut restart) = (false, None);
     let history_server = Server::new(&baton, |parts| Some(parts.node.get()?.history().clone()));
     let mut trimmer = memory::Trimmer::default();
     let outcome = loop {
@@ -99,6 +103,18 @@ pub fn run(options: NodeOptions) -> Result<()> {
             News::Nothing => {}
             News::Command(Request::History, replier) if is_serving => {
                 history_server.serve(replier.keep_open())
+            }
+            News::Command(Request::Restart { needs_turn }, replier) => {
+                let has_started = is_serving && !mount.awaits_new_keeper();
+                let own = Predecessor::describe(&baton, &options, &disk).filter(|_| has_started);
+                successor::consider(&baton, own, needs_turn, replier, post.clone())
+            }
+            News::Command(Request::ServingVersion, replier) => {
+                replier.reply(Ok((is_serving && !mount.awaits_new_keeper()).then(|| Build::this().version)))
+            }
+            News::MayRestart(replier) => {
+                restart = Some(replier);
+                break Ok(());
             }
             News::Command(request, replier) => {
                 baton.enter(|parts, host| answers::answer(parts, host, request, replier))
@@ -133,7 +149,15 @@ pub fn run(options: NodeOptions) -> Result<()> {
             News::Terminate | News::MayStop | News::AllAreStopping | News::Stopped { .. } => break Ok(()),
         }
     };
-    let stopped = stop(&baton, &mut inbox, post.clone());
+    let stopped = stop(&baton, &mut inbox, restart.is_some(), post.clone());
+    if let Some(replier) = restart.filter(|_| !inbox.is_told_to_stop()) {
+        tracing::info!("restarting");
+        mount.ask_for_new_keeper();
+        replier.reply(Ok(Restart::Begun { has_saved_all: stopped.is_ok() }));
+        let error = successor::exec(successor::program());
+        tracing::error!("going on with the old program: {error:#}");
+        return Err(begin_again());
+    }
     // A supervisor starts only a node again that has failed.
     if outcome.is_ok() && !inbox.expects_successor() {
         mount.expect_no_successor();
@@ -141,14 +165,9 @@ pub fn run(options: NodeOptions) -> Result<()> {
     outcome.and(stopped)
 }
 
-/// Replaces this process by a new one with the same arguments, so that no supervisor is needed. To the mount, that is a
-/// crash. It returns only if it fails.
+/// To the mount, this is a crash.
 fn begin_again() -> anyhow::Error {
-    let mut arguments = std::env::args_os();
-    let name = arguments.next().unwrap_or_default();
-    // An upgrade deletes the running program's file. The link still leads to it, but gives the process the name `exe`.
-    let program = std::env::current_exe().ok().filter(|it| it.exists()).unwrap_or("/proc/self/exe".into());
-    anyhow::Error::new(Command::new(program).arg0(name).args(arguments).exec()).context("cannot restart")
+    successor::exec(successor::running_program())
 }
 
 fn prepare_process() {
@@ -218,8 +237,9 @@ fn follow_seeds_until_joined(baton: &Baton<Rc<Parts>>, options: &NodeOptions) ->
     })
 }
 
-fn stop(baton: &Baton<Rc<Parts>>, inbox: &mut Inbox, post: Post) -> Result<()> {
+fn stop(baton: &Baton<Rc<Parts>>, inbox: &mut Inbox, is_restart: bool, post: Post) -> Result<()> {
     tracing::info!("stopping");
+    let has_successor = is_restart || inbox.expects_successor();
     baton.enter(|parts, host| {
         let (node, mount, clock) = (parts.node.get().cloned(), parts.mount.clone(), host.clone());
         host.spawn(async move {
@@ -237,6 +257,9 @@ fn stop(baton: &Baton<Rc<Parts>>, inbox: &mut Inbox, post: Post) -> Result<()> {
                             break is_saved;
                         }
                     };
+                    if has_successor && let Err(why) = node.reserve_locks().await {
+                        tracing::warn!("other machines may take this one's locks while it restarts: {why}");
+                    }
                     clock.timeout(LEAVING_LIMIT, node.leave()).await.is_ok() && is_saved
                 }
                 None => true,

@@ -11,6 +11,7 @@ use larkfs_host::disk::Disk;
 use larkfs_node::{Config, Entry, Role, Settings};
 use larkfs_runtime::DataDirectory;
 
+use crate::node::Predecessor;
 use crate::{address, units};
 
 const DEFAULT_CACHE_BYTES_MIN: u64 = 64 << 20;
@@ -110,6 +111,9 @@ pub struct NodeOptions {
     /// then give wrong answers, such as one `rename` that succeeds on two machines. It is for trials, not for real data
     #[arg(long, env = "LARKFS_RISK_WRONG_ANSWERS")]
     pub risk_wrong_answers: bool,
+    /// Only say whether this program could take over from the running node that is described.
+    #[arg(long, hide = true, value_parser = Predecessor::parse)]
+    pub could_replace: Option<Predecessor>,
 }
 
 impl NodeOptions {

@@ -111,6 +111,8 @@ pub fn keeper() -> io::Result<()> {
         let _interrupted = poll(&mut events, None);
         connection.keepers_bell.silence();
     }
+    // The last ring may have been for the keeper that has replaced this one.
+    connection.keepers_bell.ring();
     Ok(())
 }
 

@@ -39,3 +39,4 @@ pub use keeper::keeper;
 pub use mount::{Logic, Mount};
 pub use mount_point::uncover;
 pub use needs::check_needs;
+pub use shared::Layout;

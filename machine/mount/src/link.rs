@@ -2,12 +2,13 @@
 
 use std::cell::{Cell, RefCell};
 use std::os::fd::OwnedFd;
+use std::os::unix::fs::MetadataExt;
 use std::os::unix::process::CommandExt;
 use std::process::{Command, Stdio};
 use std::sync::atomic::Ordering::SeqCst;
 use std::sync::{Arc, OnceLock};
 use std::time::{Duration, Instant as RunningTime};
-use std::{env, fs, io, thread};
+use std::{env, fs, io, process, thread};
 
 use larkfs_base::{Bytes, Instant};
 use larkfs_runtime::now;
@@ -17,7 +18,7 @@ use rustix::net::{self, AddressFamily, SocketAddrUnix, SocketFlags, SocketType};
 
 use crate::connection::Connection;
 use crate::dirty_limit::DirtyLimit;
-use crate::shared::NoteTable;
+use crate::shared::{NoteTable, Shared};
 use crate::spill::{SpillFile, Spilled};
 
 // With it, systemd runs the keeper outside the node's service, and starts it again if it is killed with the node. It also
@@ -32,8 +33,11 @@ const START_TIME_MAX: Duration = Duration::from_secs(30);
 const START_LOOK_INTERVAL: Duration = Duration::from_millis(1);
 /// A keeper that is so late is taken to be frozen.
 const LATENESS_MAX: Duration = Duration::from_millis(500);
+/// By then, a keeper has seen every call that came to the bar before that was lifted.
+const IDLE_TIME_MIN: Duration = Duration::from_millis(200);
+const IDLE_LOOK_INTERVAL: Duration = Duration::from_millis(20);
 
-/// Starts a keeper unless there is a `link` to one, and another whenever that is killed or frozen.
+/// Starts a keeper unless there is a `link` to one, and another whenever that is killed, frozen or outdated.
 /// `on_replaced` is called after each of those.
 pub(crate) fn keep_keeper(
     connection: Arc<Connection>,
@@ -41,13 +45,24 @@ pub(crate) fn keep_keeper(
     on_replaced: impl Fn() + Send + 'static,
 ) -> io::Result<()> {
     let mut link = link.map_or_else(|| start_keeper(&connection), Ok)?;
+    let shared = connection.shared;
+    let (mut is_outdated, mut busy_at) = (is_outdated(shared), now());
     let watch = move || loop {
-        let time_left = || (connection.shared.keeper_due.get() + LATENESS_MAX).max(now()) - now();
-        let has_ended = hangs_up_within(&link, time_left());
+        let time_left = || (shared.keeper_due.get() + LATENESS_MAX).max(now()) - now();
+        let has_ended = hangs_up_within(&link, if is_outdated { IDLE_LOOK_INTERVAL } else { time_left() });
+        let has_failed = has_ended || time_left().is_zero();
+        // A new keeper fails the calls that the old one is holding.
+        if shared.deadline().is_none() || shared.is_barred.load(SeqCst) | shared.held_calls.load(SeqCst) != 0
+        {
+            busy_at = now();
+        }
         if connection.device.has_ended() {
             return;
-        } else if has_ended || time_left().is_zero() {
-            tracing::warn!("the mount's keeper has been killed or frozen; starting another");
+        } else if has_failed || is_outdated && now() - busy_at >= IDLE_TIME_MIN {
+            if has_failed {
+                tracing::warn!("the mount's keeper has been killed or frozen; starting another");
+            }
+            is_outdated = false;
             match start_keeper(&connection) {
                 Ok(new) => let_go(std::mem::replace(&mut link, new)),
                 Err(error) => {
@@ -56,9 +71,16 @@ pub(crate) fn keep_keeper(
                 }
             }
             on_replaced();
+            shared.wants_new_keeper.store(0, SeqCst);
         }
     };
     thread::Builder::new().name("keeper-watch".into()).spawn(watch).map(drop)
+}
+
+/// Whether an operator has asked for a new keeper, or the present one runs another program than the node.
+fn is_outdated(shared: &Shared) -> bool {
+    let program = |process| fs::metadata(format!("/proc/{process}/exe")).map(|it| (it.dev(), it.ino())).ok();
+    shared.wants_new_keeper.load(SeqCst) != 0 || program(shared.keeper.load(SeqCst)) != program(process::id())
 }
 
 /// Returns the socket whose closing tells it that the node has ended.

@@ -20,6 +20,7 @@ use larkfs_runtime::{Baton, now};
 use larkfs_vfs::Vfs;
 use rustix::fs::CWD;
 use rustix::mount::{OpenTreeFlags, open_tree};
+use rustix::process::{Pid, WaitOptions, waitpid};
 
 use crate::attach::{attach, detach};
 use crate::calls::Calls;
@@ -89,6 +90,13 @@ impl Mount {
             }
         };
         let shared = connection.shared;
+        shared.stamp();
+        // After an `exec`, the former errands' process is still this one's child.
+        if let Some(errands) = Pid::from_raw(shared.errands.load(SeqCst).cast_signed()) {
+            thread::Builder::new()
+                .name("reaper".into())
+                .spawn(move || waitpid(Some(errands), WaitOptions::empty()))?;
+        }
         shared.refusing_from.set(if shared.refusing_from.get() > now() { NEVER } else { now() + wait });
         let mount = Mount(Arc::new(Mounted {
             dir,
@@ -150,6 +158,15 @@ impl Mount {
         });
         table::watch(connection.shared.device_number.load(SeqCst), on_unmounted.clone())?;
         Ok(readers::start(connection.clone(), server, on_unmounted)?)
+    }
+
+    /// The next process starts one, as soon as that disturbs no call.
+    pub fn ask_for_new_keeper(&self) {
+        self.0.connection.shared.wants_new_keeper.store(1, SeqCst);
+    }
+
+    pub fn awaits_new_keeper(&self) -> bool {
+        self.0.connection.shared.wants_new_keeper.load(SeqCst) != 0
     }
 
     /// Once this process has ended, calls fail at once instead of waiting for the next.

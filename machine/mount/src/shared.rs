@@ -2,20 +2,22 @@
 //!
 //! Either may be stopped or killed between any two instructions, so there are no locks here.
 
+mod layout;
 mod notes;
 mod slots;
 
-use std::hash::{DefaultHasher, Hash, Hasher};
 use std::os::fd::{AsFd, OwnedFd};
 use std::sync::atomic::Ordering::SeqCst;
 use std::sync::atomic::{AtomicU32, AtomicU64};
 use std::{io, ptr};
 
-use larkfs_base::{Build, Instant};
+use larkfs_base::Instant;
 use larkfs_runtime::now;
 use rustix::fs::{MemfdFlags, fstat, ftruncate, memfd_create};
 use rustix::mm::{Advice, MapFlags, ProtFlags, madvise, mmap};
+use zerocopy::IntoBytes;
 
+pub use self::layout::Layout;
 pub(crate) use self::notes::NoteTable;
 pub(crate) use self::slots::{Holder, Slot, Slots};
 
@@ -25,8 +27,8 @@ pub(crate) const NEVER: Instant = Instant(u64::MAX);
 /// It consists of atomic integers, and begins as zeroes. Only the pages that are used take memory.
 #[repr(C)]
 pub(crate) struct Shared {
-    /// No other build knows the layout of the rest.
-    build: AtomicU64,
+    /// The [`Layout`] of the present node.
+    layout: AtomicU64,
     /// What both sides of the connection have.
     pub features: AtomicU64,
     pub device_number: AtomicU64,
@@ -55,6 +57,12 @@ pub(crate) struct Shared {
     pub is_barred: AtomicU32,
     /// The threads whose calls on the mount must not wait for the cluster.
     pub keepers_threads: [AtomicU32; 3],
+    /// How many calls the keeper is holding at the bar.
+    pub held_calls: AtomicU32,
+    /// Nonzero if an operator has asked for a new keeper, until that has started.
+    pub wants_new_keeper: AtomicU32,
+    /// For fields that a later release can add without a new [`Layout`].
+    spare: [AtomicU64; 32],
     pub slots: Slots,
     pub notes: NoteTable,
 }
@@ -75,7 +83,7 @@ impl SharedInstant {
 impl Shared {
     pub fn create() -> io::Result<OwnedFd> {
         let memory = memfd_create("larkfs-mount", MemfdFlags::CLOEXEC)?;
-        rustix::io::write(&memory, &this_build().to_ne_bytes())?;
+        rustix::io::write(&memory, Layout::of_this_build().as_bytes())?;
         ftruncate(&memory, size_of::<Shared>() as u64)?;
         Ok(memory)
     }
@@ -83,10 +91,11 @@ impl Shared {
     /// It stays mapped until the process ends.
     #[expect(unsafe_code)]
     pub fn map(memory: impl AsFd) -> io::Result<&'static Shared> {
-        let (len, mut build) = (size_of::<Shared>(), [0; 8]);
-        rustix::io::pread(&memory, &mut build, 0)?;
-        if build != this_build().to_ne_bytes() || fstat(&memory)?.st_size < len as i64 {
-            return Err(io::Error::other("another build of larkfs has made the mount"));
+        let (len, mut layout) = (size_of::<Shared>(), Layout::default());
+        rustix::io::pread(&memory, layout.as_mut_bytes(), 0)?;
+        layout.check()?;
+        if fstat(&memory)?.st_size < len as i64 {
+            return Err(io::ErrorKind::UnexpectedEof.into());
         }
         // SAFETY: the mapping is new, long enough and never removed. Any bytes are valid for atomic integers.
         unsafe {
@@ -95,6 +104,11 @@ impl Shared {
             madvise(start, len, Advice::LinuxDontDump)?;
             Ok(&*start.cast())
         }
+    }
+
+    /// Comes before this process writes any note.
+    pub fn stamp(&self) {
+        self.layout.store(zerocopy::transmute!(Layout::of_this_build()), SeqCst)
     }
 
     pub fn is_keepers(&self, thread: u32) -> bool {
@@ -130,10 +144,4 @@ impl Shared {
     pub fn is_swept(&self) -> bool {
         self.deadline().is_none() && self.swept.load(SeqCst) == self.lapses.load(SeqCst)
     }
-}
-
-fn this_build() -> u64 {
-    let (build, mut hasher) = (Build::this(), DefaultHasher::new());
-    (build.version, build.disk_fingerprint, build.wire_fingerprint).hash(&mut hasher);
-    hasher.finish()
 }

@@ -39,6 +39,8 @@ pub enum Petition {
     TakeTurns(Vec<NodeId>),
     /// These nodes will not stop after all.
     GiveUpTurns(Vec<NodeId>),
+    /// Sets or clears [`Member::is_restarting`](crate::Member::is_restarting) for the holder of this lease.
+    Restarting(LeaseId, bool),
 }
 
 #[derive(Debug, Clone, PartialEq, Serialize, Deserialize)]

@@ -1,6 +1,7 @@
 //! One whole node: every part of the protocol, wired together.
 
 mod chronicle;
+mod restart;
 mod status;
 
 use std::num::NonZeroU64;
@@ -103,7 +104,9 @@ impl Node {
         let history = History::start(&view, &managers, &cache);
         let client = start_client(&view, &log, &cache);
         let operator = Operator::start(&view, &client, &cache, &log, &managers, &store);
-        Ok(Node(Rc::new(Parts { membership, view, log, cache, client, operator, history })))
+        let node = Node(Rc::new(Parts { membership, view, log, cache, client, operator, history }));
+        node.finish_restart();
+        Ok(node)
     }
 
     pub fn fs(&self) -> Client {

@@ -38,10 +38,15 @@ pub enum UpgradeError {
     Disk(std::io::Error),
 }
 
+/// `None` without a sound identity. It blocks.
+pub fn format_of(disk: &dyn Disk) -> Option<DiskFormat> {
+    Some(RawIdentity::read(disk).ok()??.format)
+}
+
 /// Refuses a format that this program neither reads nor converts. It blocks, and changes nothing.
 pub fn check_format(disk: &dyn Disk) -> Result<(), UpgradeError> {
-    match RawIdentity::read(disk) {
-        Ok(Some(RawIdentity { format, .. })) if !format.is_readable() && !is_converted(format) => {
+    match format_of(disk) {
+        Some(format) if !format.is_readable() && !is_converted(format) => {
             Err(UpgradeError::OtherFormat(format))
         }
         _ => Ok(()),

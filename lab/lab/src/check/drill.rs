@@ -89,6 +89,8 @@ pub enum Drill {
     Clone,
     /// All nodes but one get the program $LARKFS_NEXT, one at a time, and then the old one again. Then all get the new one
     Upgrade,
+    /// `larkfs restart`, for which a node is excused nothing
+    Restart,
 }
 
 impl Drill {
@@ -136,7 +138,7 @@ impl Drill {
         use Drill::*;
         use OutageKind::*;
         match self {
-            Calm | FullDisk | BitFlips | Clone | Upgrade => &[],
+            Calm | FullDisk | BitFlips | Clone | Upgrade | Restart => &[],
             LostLargePackets | LostPackets | NoTcp => &[Absence],
             StalledDisk | HungDisk => &[SickDisk],
             Pause | Cut | OneWayCut | PartialCut | Partition | SlowLink => &[Absence],
@@ -247,6 +249,7 @@ impl Drill {
                 node.kill(Scope::NodeOnly).and_then(|()| others[0].forget(id))
             }
             Drill::CleanStop => node.stop(),
+            Drill::Restart => node.restart_in_place(),
             Drill::RebootWave => victims.iter().try_for_each(Node::stop),
             Drill::Pause => node.pause(Scope::NodeOnly),
             Drill::Suspend => node.pause(Scope::WithGuard),
@@ -326,7 +329,7 @@ impl Drill {
             _ if self.needs_links() => return Ok(victims.iter().try_for_each(Node::heal)?),
             Drill::StalledDisk | Drill::HungDisk => return Ok(node.volume()?.unstall()?),
             Drill::FullDisk => return Ok(node.volume()?.unfill()?),
-            Drill::Calm | Drill::BitFlips | Drill::Upgrade => return Ok(()),
+            Drill::Calm | Drill::BitFlips | Drill::Upgrade | Drill::Restart => return Ok(()),
             Drill::PowerLoss | Drill::DiskErrors => {
                 node.kill(Scope::NodeOnly)?;
                 node.volume()?.restore_power()?;

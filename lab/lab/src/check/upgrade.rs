@@ -8,7 +8,7 @@ use anyhow::{Context, Result, ensure};
 use larkfs_check::{Line, Outage, OutageKind, PosixMount, Recording};
 use larkfs_cluster::{Cluster, Node};
 
-/// The first node keeps running until the very end, so that a program on its mount sees every mixture.
+/// The first node is the last to be upgraded, so that a program on its mount sees every mixture.
 pub fn run(cluster: &Cluster, recording: &Recording) -> Result<()> {
     let new =
         PathBuf::from(env::var_os("LARKFS_NEXT").context("this drill needs a program in $LARKFS_NEXT")?);
@@ -28,22 +28,29 @@ pub fn run(cluster: &Cluster, recording: &Recording) -> Result<()> {
         outcome
     };
 
+    let upgrade = |node: Node, program: &Path| node.install(program).and_then(|()| node.restart_in_place());
+    nodes.iter().try_for_each(|&node| replace(node, old, &|| Ok(())))?;
+    eprintln!("each node has a path of its own for its program");
+
     let old_level = level(first)?;
     for program in [&*new, old, &*new] {
-        others.iter().try_for_each(|&node| replace(node, program, &|| Ok(())))?;
+        others.iter().try_for_each(|&node| upgrade(node, program))?;
         ensure!(level(first)? == old_level, "the level rose while a node had the old program");
         let is_told = first.status()?["concerns"].to_string().contains("an upgrade is under way");
         ensure!(is_told == (program == new), "status is wrong about the upgrade");
         eprintln!("all but the first node run {}", program.display());
     }
-    eprintln!("upgrading the first node");
-    // For such a program to end.
-    std::thread::sleep(std::time::Duration::from_secs(10));
-    replace(first, &new, &|| Ok(()))?;
+    upgrade(first, &new)?;
     ensure!(level(first)? > old_level, "the level has not risen");
 
     let last = others[others.len() - 1];
-    replace(last, &new, &|| ensure_refusal(cluster, last))
+    let is_refused = upgrade(last, old).is_err_and(|it| it.to_string().contains("cannot take over"));
+    ensure!(is_refused, "a node of the new level has not refused to become the old program");
+    replace(last, &new, &|| ensure_refusal(cluster, last))?;
+    eprintln!("the upgrade is over");
+    // For such a program to end.
+    std::thread::sleep(std::time::Duration::from_secs(10));
+    Ok(())
 }
 
 fn ensure_refusal(cluster: &Cluster, node: Node) -> Result<()> {

@@ -12,7 +12,7 @@ use super::members::{find_among, survey};
 use super::{Exit, Via, printable};
 use crate::control::Request;
 
-const ASKING_PAUSE: Duration = Duration::from_millis(500);
+pub(super) const ASKING_PAUSE: Duration = Duration::from_millis(500);
 
 #[derive(Serialize)]
 struct Answer {

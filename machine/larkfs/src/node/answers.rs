@@ -64,6 +64,7 @@ async fn carry_out(node: Option<Node>, rpc: &Rpc, mount: &Rc<Logic>, request: Re
         Request::PrepareForSleep => json!(mount.clone().prepare_for_sleep().await),
         Request::Wake => json!(mount.wake()),
         Request::History => json!(node().map(drop)?),
+        Request::Restart { .. } | Request::ServingVersion => unreachable!("the main thread answers these"),
         Request::Petition(petition) => json!(operator()?.petition(&petition).await?),
     })
 }

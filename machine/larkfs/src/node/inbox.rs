@@ -20,6 +20,8 @@ pub enum News {
     Terminate,
     /// The wait for a turn to stop is over.
     MayStop,
+    /// An operator has asked for a restart, and nothing is in its way.
+    MayRestart(Replier),
     /// An operator is stopping all nodes.
     AllAreStopping,
     Started(anyhow::Result<()>),
@@ -39,6 +41,7 @@ pub struct Inbox {
     bell: UnixStream,
     posted: mpsc::Receiver<News>,
     terminations: usize,
+    are_all_stopping: bool,
     expects_successor: Arc<AtomicBool>,
 }
 
@@ -61,7 +64,16 @@ impl Inbox {
         bell.set_nonblocking(true)?;
         let (sender, posted) = mpsc::channel();
         Ok((
-            Inbox { listener, terminate, reload, bell, posted, terminations: 0, expects_successor },
+            Inbox {
+                listener,
+                terminate,
+                reload,
+                bell,
+                posted,
+                terminations: 0,
+                are_all_stopping: false,
+                expects_successor,
+            },
             Post(sender, Arc::new(ringer)),
         ))
     }
@@ -83,6 +95,10 @@ impl Inbox {
         self.terminations
     }
 
+    pub fn is_told_to_stop(&self) -> bool {
+        self.terminations > 0 || self.are_all_stopping
+    }
+
     /// Waits at most `limit`.
     pub fn next(&mut self, limit: Duration) -> News {
         let sockets = [&self.terminate, &self.reload, &self.bell];
@@ -91,7 +107,9 @@ impl Inbox {
         let _interrupted = poll(&mut ready, Timespec::try_from(limit).ok().as_ref());
         let take_byte = |mut socket: &UnixStream| socket.read(&mut [0]).is_ok_and(|count| count > 0);
         if take_byte(&self.bell) {
-            self.posted.try_recv().unwrap_or(News::Nothing)
+            let news = self.posted.try_recv().unwrap_or(News::Nothing);
+            self.are_all_stopping |= matches!(news, News::AllAreStopping);
+            news
         } else if take_byte(&self.terminate) {
             self.terminations += 1;
             News::Terminate

@@ -12,6 +12,7 @@ mod fleet;
 mod history;
 mod loss;
 mod mount_point;
+mod restart;
 mod snapshots;
 mod upkeep;
 

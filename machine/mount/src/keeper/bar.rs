@@ -88,6 +88,7 @@ impl Bar {
         if let Some(group) = &connection.group {
             // Nothing says which calls an earlier keeper was holding, or in which files.
             (0..DESCRIPTORS_MAX).for_each(|descriptor| answer(group, descriptor, false));
+            connection.shared.held_calls.store(0, SeqCst);
             let set_for = bar.set_for.clone();
             bar.mover = Some(bar.spawn(OwnThread::MovingBar, move |connection, group| {
                 keep_moving(connection, group, &set_for)
@@ -152,11 +153,15 @@ fn admit_calls(connection: &Connection, group: &Group) {
             let Event { descriptor, thread, .. } = zerocopy::transmute!(bytes);
             // SAFETY: the kernel has opened it for this event.
             let file = unsafe { OwnedFd::from_raw_fd(descriptor) };
-            let admit = move || {
-                answer(group, descriptor, may_go_on(connection, &file, call_of(thread)).unwrap_or(false))
+            let held = &connection.shared.held_calls;
+            held.fetch_add(1, SeqCst);
+            let decide = move |allows| {
+                answer(group, descriptor, allows);
+                let _or_a_new_keeper_counts = held.fetch_update(SeqCst, SeqCst, |count| count.checked_sub(1));
             };
+            let admit = move || decide(may_go_on(connection, &file, call_of(thread)).unwrap_or(false));
             if thread::Builder::new().name("admit".into()).spawn_scoped(scope, admit).is_err() {
-                answer(group, descriptor, false);
+                decide(false);
             }
         }
     })

@@ -62,6 +62,7 @@ impl Studio {
             condition: Default::default(),
             is_forgotten: false,
             machine_tag: 0,
+            is_restarting: false,
             role: Default::default(),
         };
         let slot = |index| Slot { node: id_of(index % holders), previous: None };

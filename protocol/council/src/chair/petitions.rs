@@ -69,6 +69,9 @@ impl Chair {
                 }
                 Ok(())
             }
+            Petition::Restarting(lease, is_restarting) => (draft.map().is_live(lease))
+                .then(|| draft.edit_member(lease.node, |member| member.is_restarting = is_restarting))
+                .ok_or_else(|| format!("{lease} is being ended")),
             Petition::TakeTurns(nodes) => self.grant_turns(draft, &nodes),
             Petition::GiveUpTurns(nodes) => {
                 nodes.into_iter().for_each(|node| end_turn_if_up(draft, node));

@@ -7,7 +7,7 @@
 use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
-use larkfs_base::{Instant, NodeId};
+use larkfs_base::{Instant, LeaseId, NodeId};
 use larkfs_map::ClusterMap;
 
 use super::Chair;
@@ -19,6 +19,8 @@ use crate::placement::margins::{Margin, obstacle};
 const TURN_TIME: Duration = Duration::from_secs(300);
 /// Longer than the others take to report that a replica of a node that has come back stays behind.
 const RETURN_TIME: Duration = Duration::from_secs(5);
+/// A restart that takes longer has failed, and others may have the node's locks.
+const RESTART_TIME_MAX: Duration = Duration::from_secs(10);
 
 /// The chair's clocks. They start again with each chair, which can only make it wait longer.
 #[derive(Default)]
@@ -27,6 +29,7 @@ pub struct Turns {
     granted_at: BTreeMap<NodeId, Instant>,
     /// The version of the map at which a store last came back, and when this chair saw that.
     last_return: (u64, Instant),
+    restarting_since: BTreeMap<LeaseId, Instant>,
 }
 
 impl Turns {
@@ -44,10 +47,21 @@ impl Turns {
         for (node, _) in self.granted_at.extract_if(.., |_, &mut since| now - since >= TURN_TIME) {
             end_turn_if_up(draft, node);
         }
+        self.end_failed_restarts(draft, now);
+    }
+
+    fn end_failed_restarts(&mut self, draft: &mut Draft, now: Instant) {
+        let restarting = draft.map().members.iter().filter(|(_, member)| member.is_restarting);
+        let leases = restarting.map(|(&node, member)| LeaseId { node, epoch: member.lease_epoch });
+        let since = |lease| (lease, self.restarting_since.get(&lease).copied().unwrap_or(now));
+        self.restarting_since = leases.map(since).collect();
+        for (lease, _) in self.restarting_since.extract_if(.., |_, &mut at| now - at >= RESTART_TIME_MAX) {
+            draft.edit_member(lease.node, |member| member.is_restarting = false);
+        }
     }
 
     pub fn are_running(&self) -> bool {
-        !self.granted_at.is_empty()
+        !self.granted_at.is_empty() || !self.restarting_since.is_empty()
     }
 }
 

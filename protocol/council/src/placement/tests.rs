@@ -29,6 +29,7 @@ fn add(map: &mut ClusterMap, zone: Option<usize>, capacity_bytes: u64) {
         condition: Default::default(),
         is_forgotten: false,
         machine_tag: 0,
+        is_restarting: false,
         role: Default::default(),
     };
     map.members.insert(node, member);

@@ -5,7 +5,7 @@
 
 use std::collections::BTreeSet;
 
-use larkfs_base::Ino;
+use larkfs_base::{Ino, LeaseId};
 use larkfs_meta::Lock;
 
 use super::Client;
@@ -76,6 +76,20 @@ impl Client {
             self.parts.session.doubt_locks(&file);
             self.parts.writer.start_committer(&file);
             file.update_note();
+        }
+    }
+}
+
+impl Client {
+    /// Ends once each inherited lock has been given back or lost, with the lease under which that is so.
+    pub async fn await_inherited_locks(&self) -> LeaseId {
+        let (session, files) = (&self.parts.session, &self.parts.files);
+        loop {
+            let lease = session.wait_for_lease().await.id;
+            if !files.all().iter().any(|file| session.has_locks_in_doubt(file)) {
+                return lease;
+            }
+            session.await_change_of_locks().await;
         }
     }
 }

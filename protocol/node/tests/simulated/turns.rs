@@ -1,10 +1,12 @@
 //! Stores take turns to stop.
 
+use larkfs_base::Ino;
+use larkfs_fs::{Access, Lock, LockFamily, LockOwner};
 use larkfs_map::{Petition, PetitionError};
 use larkfs_world::Outcome;
 
 use crate::retiring::{assert_files, petition, save_files};
-use crate::studio::{LOST_AFTER, Studio, seconds};
+use crate::studio::{LOST_AFTER, Studio, empty_file, seconds};
 
 fn rested(seed: u64, nodes: usize) -> Studio {
     let studio = Studio::up(seed, nodes);
@@ -141,4 +143,25 @@ fn a_store_does_not_wait_for_its_turn_once_files_wait_for_others() {
     let (operator, took) = (studio.node(seats[0]).operator().clone(), studio.stopwatch());
     let waiting = studio.computers[seats[0]].spawn(async move { operator.await_turn(seconds(50.0)).await });
     assert!(studio.finish(waiting).is_err() && took() < seconds(2.0));
+}
+
+#[test]
+fn the_locks_of_a_node_that_fails_to_restart_are_kept_only_for_a_while() {
+    let studio = rested(9, 5);
+    let owner = LockOwner { family: LockFamily::Flock, id: 1 };
+    let lock = move || Lock { owner, range: 0..u64::MAX, exclusive: true, pid: 1 };
+    let (holder, rival) = (studio.node(4), studio.node(0).fs());
+    let ino = studio.finish(studio.computers[4].spawn(async move {
+        let (attr, file) =
+            holder.fs().create(Ino::ROOT, b"locked", empty_file(), Access::Write).await.unwrap();
+        holder.fs().lock(file, lock(), false).await.unwrap();
+        holder.reserve_locks().await.unwrap();
+        attr.ino
+    }));
+    studio.stop(4);
+    let took = studio.stopwatch();
+    let locked = studio.computers[0]
+        .spawn(async move { rival.lock(rival.open(ino, Access::Write).await?, lock(), false).await });
+    assert_eq!(studio.finish(locked), Ok(()));
+    assert!((seconds(9.0)..seconds(13.0)).contains(&took()), "{:?}", took());
 }

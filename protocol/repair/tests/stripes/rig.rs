@@ -59,6 +59,7 @@ impl Rig {
             condition: Default::default(),
             is_forgotten: false,
             machine_tag: 0,
+            is_restarting: false,
             role: Default::default(),
         };
         let slots = (1..=slots).map(|index| Slot { node: id(index), previous: None }).collect();
