@@ -231,8 +231,10 @@ def larkfs_restart_keeps_all_that_programs_hold_and_renews_the_keeper(a, b, *_):
         job.does("fcntl.flock(whole, fcntl.LOCK_EX), fcntl.lockf(part, fcntl.LOCK_EX, 5)")
         job.does("m, log = Mapping(os.open('mapped', O_RDWR), 3, True), os.open('log', O_WRONLY | O_CREAT)")
         waiter.begins("fcntl.flock(whole, fcntl.LOCK_EX)")
-        poller.begins("while libc.lockf(part, os.F_TEST, 0) and libc.lockf(part, os.F_TLOCK, 0): pass", is_question=False)
-        copier.does("Path('source').write_text('bytes')", "f, null = os.open('source', 0), os.open('/dev/null', O_WRONLY)")
+        loop = "while libc.lockf(part, os.F_TEST, 0) and libc.lockf(part, os.F_TLOCK, 0): pass"
+        poller.begins(loop, is_question=False)
+        copier.does("Path('source').write_text('bytes')")
+        copier.does("f, null = os.open('source', 0), os.open('/dev/null', O_WRONLY)")
         copier.begins("while os.sendfile(null, f, 0, 9) == 5: pass", is_question=False)
         for count in range(2):
             job.does(f"m.store(0, b'{count}'), os.write(log, b'{count}')")
@@ -247,6 +249,23 @@ def larkfs_restart_keeps_all_that_programs_hold_and_renews_the_keeper(a, b, *_):
         job.does("os.close(log), fcntl.flock(whole, fcntl.LOCK_UN), fcntl.lockf(part, fcntl.LOCK_UN)")
         equal([waiter.answer(), poller.answer()], [None, None])
         equal([(a / name).read_text() for name in ("mapped", "log")], ["1ld", "01"])
+
+
+@scenario
+def a_planned_restart_shows_no_half_of_a_write(a, b, *_):
+    """The kernel sends each of these writes in two pieces."""
+    begin = "f = os.open('sparse', O_RDWR | O_CREAT)"
+    with Actor(b, begin, "at = 3000") as job, Actor(a, begin, "ends = set()") as watcher:
+        job.begins("while not Path('halt').exists(): os.pwrite(f, bytes(2000), at); at += 8192", is_question=False)
+        for _ in range(6):
+            time.sleep(0.1), os.kill(fault("none", 1), signal.SIGUSR2)
+            eventually(lambda: not fault("none", 1))
+            watcher.does("ends.add(os.fstat(f).st_size % 8192)")
+            fault("restart", 1)
+        (a / "halt").touch()
+        equal(job.answer(), None)
+        watcher.gets({5000}, "ends - {0}")
+    (a / "sparse").unlink()
 
 
 main()

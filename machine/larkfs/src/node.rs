@@ -15,7 +15,7 @@ mod site;
 mod successor;
 mod turn;
 
-use std::cell::OnceCell;
+use std::cell::{Cell, OnceCell};
 use std::path::Path;
 use std::pin::pin;
 use std::rc::Rc;
@@ -245,9 +245,10 @@ fn stop(baton: &Baton<Rc<Parts>>, inbox: &mut Inbox, is_restart: bool, post: Pos
         host.spawn(async move {
             let is_clean = match node {
                 Some(node) => {
+                    let is_kernel_empty = Cell::new(false);
                     let save = async {
                         let is_saved = node.save_all().await;
-                        mount.prepare_for_stop().await;
+                        is_kernel_empty.set(mount.prepare_for_stop().await);
                         is_saved && node.save_all().await
                     };
                     let mut saved = pin!(async { node.operator().finish_saving(save.await).await });
@@ -260,7 +261,7 @@ fn stop(baton: &Baton<Rc<Parts>>, inbox: &mut Inbox, is_restart: bool, post: Pos
                     if has_successor && let Err(why) = node.reserve_locks().await {
                         tracing::warn!("other machines may take this one's locks while it restarts: {why}");
                     }
-                    clock.timeout(LEAVING_LIMIT, node.leave()).await.is_ok() && is_saved
+                    clock.timeout(LEAVING_LIMIT, node.leave(is_kernel_empty.get())).await.is_ok() && is_saved
                 }
                 None => true,
             };

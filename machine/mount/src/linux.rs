@@ -71,8 +71,8 @@ impl Linux {
         &self.errands
     }
 
-    /// The keeper has dropped every page, and none will be filled again. So no drop is waited for any more. It could be stuck
-    /// at the page of a write that this node leaves to the next, and knows nothing of.
+    /// The keeper has dropped every page, and none will be filled again. So no drop or `fsync` is waited for any more. It could
+    /// be stuck behind a write that this node leaves to the next, and knows nothing of.
     pub fn note_emptied(&self) {
         self.until_emptied.take();
     }
@@ -164,7 +164,8 @@ impl Kernel for Linux {
     }
 
     fn fsync(&self, vnode: Vnode) -> Finished {
-        self.with_file(vnode, |file| _ = rustix::fs::fsync(file))
+        let synced = self.with_file(vnode, |file| _ = rustix::fs::fsync(file));
+        select(synced, self.emptied.clone()).map(drop).boxed_local()
     }
 
     fn write_pages(&self, vnode: Vnode, waits: bool) -> Finished {

@@ -5,6 +5,7 @@
 use std::cell::{Cell, OnceCell};
 use std::os::fd::OwnedFd;
 use std::path::{Path, PathBuf};
+use std::pin::pin;
 use std::rc::Rc;
 use std::sync::Arc;
 use std::sync::atomic::AtomicBool;
@@ -12,6 +13,7 @@ use std::sync::atomic::Ordering::SeqCst;
 use std::time::Duration;
 use std::{fs, io, thread};
 
+use futures::future::select;
 use larkfs_fs::Client;
 use larkfs_history::{Browser, History};
 use larkfs_host::Host;
@@ -243,29 +245,14 @@ impl Logic {
 
     /// Finishes the changes that are under way, and leaves later ones untouched, for the keeper to refuse or pass on. The
     /// pages must go before the lease does, and that brings in the last stores.
-    pub async fn prepare_for_stop(&self) {
-        let shared = self.connection.shared;
+    ///
+    /// Returns whether the kernel's caches are empty.
+    pub async fn prepare_for_stop(&self) -> bool {
+        let (shared, give_up_at) = (self.connection.shared, self.host.now() + CHANGE_TIME_MAX);
         shared.last_stopping.store(shared.nodes.load(SeqCst), SeqCst);
-        let is_under_way = |slot: &Slot| {
-            (matches!(slot.holder(), Holder::Node(_)) || slot.is_admitted())
-                && slot.request().is_some_and(|it| it.is_change())
-        };
-        let give_up_at = self.host.now() + CHANGE_TIME_MAX;
-        while let split = self.vfs.get().map(|vfs| vfs.amid_appends()).unwrap_or_default()
-            && (!split.is_empty() || shared.slots.in_use().any(is_under_way))
-            && self.host.now() < give_up_at
-        {
-            // The next process would put the rest of an append behind other machines' records.
-            let is_rest = |it: Request| it.is_change() && split.contains(&it.vnode());
-            for slot in shared
-                .slots
-                .in_use()
-                .filter(|it| it.holder() == Holder::Spool && it.request().is_some_and(is_rest))
-            {
-                shared.slots.admit(slot);
-                self.connection.nodes_bell.ring();
-            }
-            self.host.sleep(LOOK_INTERVAL).await;
+        if let Some(vfs) = self.vfs.get() {
+            let (finished, admitting) = (pin!(self.finish_changes(vfs)), pin!(self.admit_rests(vfs)));
+            let _or_they_are_in_doubt = self.host.until(give_up_at, select(finished, admitting)).await;
         }
         self.suspend().await;
         if shared.is_swept() {
@@ -275,6 +262,34 @@ impl Logic {
         let is_anchor =
             |slot: &Slot| !slot.is_answered() && slot.request().is_some_and(|it| it.is_write_back());
         while shared.slots.in_use().any(is_anchor) && self.host.now() < give_up_at {
+            self.host.sleep(LOOK_INTERVAL).await;
+        }
+        shared.is_swept()
+    }
+
+    async fn finish_changes(&self, vfs: &Vfs) {
+        let is_under_way = |slot: &Slot| {
+            (matches!(slot.holder(), Holder::Node(_)) || slot.is_admitted())
+                && slot.request().is_some_and(|it| it.is_change())
+        };
+        while !vfs.amid_calls().is_empty() || self.connection.shared.slots.in_use().any(is_under_way) {
+            vfs.finish_calls().await;
+            self.host.sleep(LOOK_INTERVAL).await;
+        }
+    }
+
+    /// If the rest of a call were left to the next process, other machines would see half of it, and append behind that.
+    async fn admit_rests(&self, vfs: &Vfs) {
+        let slots = &self.connection.shared.slots;
+        loop {
+            let split = vfs.amid_calls();
+            let is_rest = |it: Request| it.is_change() && split.contains(&it.vnode());
+            for slot in
+                slots.in_use().filter(|it| it.holder() == Holder::Spool && it.request().is_some_and(is_rest))
+            {
+                slots.admit(slot);
+                self.connection.nodes_bell.ring();
+            }
             self.host.sleep(LOOK_INTERVAL).await;
         }
     }

@@ -106,8 +106,10 @@ impl Client {
     }
 
     /// Before a clean stop. A shard whose roll a node has left need not keep deleted files for it.
-    pub async fn leave(&self) {
-        self.parts.session.leave().await
+    ///
+    /// If the kernel's caches have been emptied, it waits for no recall. That could be stuck behind a call that is left to the next process.
+    pub async fn leave(&self, is_kernel_empty: bool) {
+        self.parts.session.leave(is_kernel_empty).await
     }
 
     pub fn statfs(&self) -> Usage {

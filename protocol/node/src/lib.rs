@@ -175,7 +175,7 @@ impl Node {
     /// Saves what is unsaved, hands over the node's duties and gives its lease back.
     pub async fn stop(&self) {
         self.save_all().await;
-        self.leave().await
+        self.leave(false).await
     }
 
     /// The first part of a [stop](Node::stop). It waits for as long as the cluster is within reach, and returns whether all were.
@@ -203,11 +203,11 @@ impl Node {
     }
 
     /// The rest of a [stop](Node::stop).
-    pub async fn leave(&self) {
+    pub async fn leave(&self, is_kernel_empty: bool) {
         let Parts { membership, view, client, .. } = &*self.0;
         let host = view.host();
         // Each of these only saves the others a wait: what is left undone ends with the lease.
-        let _ = host.timeout(LEAVING_TIME_MAX, client.leave()).await;
+        let _ = host.timeout(LEAVING_TIME_MAX, client.leave(is_kernel_empty)).await;
         let _ = host.timeout(HAND_OVER_TIME_MAX, membership.replicas().hand_over()).await;
         membership.leave().await;
         host.sleep(LINGER_TIME).await;

@@ -277,16 +277,6 @@ impl Vfs {
         Ok(())
     }
 
-    /// The files whose last write may be only the first piece of an append.
-    pub fn amid_appends(&self) -> Vec<Vnode> {
-        self.pages
-            .all()
-            .iter()
-            .map(|it| it.vnode())
-            .filter(|it| self.client.is_amid_append(it.ino()))
-            .collect()
-    }
-
     /// Saves all that has been written on this machine.
     pub async fn syncfs(&self) -> Result<()> {
         Ok(self.client.sync().await?)

@@ -45,9 +45,11 @@ impl Session {
         self.leave_rolls(ROLL_IDLE_MAX).await;
     }
 
-    pub async fn leave(&self) {
+    pub async fn leave(&self, is_kernel_empty: bool) {
         self.let_go_of_all();
-        self.0.invalidations.wait_until_empty().await;
+        if !is_kernel_empty {
+            self.0.invalidations.wait_until_empty().await;
+        }
         let session = self.clone();
         self.run_detached(async move { session.leave_rolls(Duration::ZERO).await }).await;
     }

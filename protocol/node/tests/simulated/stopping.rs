@@ -36,7 +36,7 @@ fn assert_all_stop_and_keep_the_scene(studio: &Studio) {
             node.operator().until_told_to_stop().await;
             assert!(node.save_all().await, "node {index} gave up writes");
             node.operator().finish_saving(true).await;
-            node.leave().await;
+            node.leave(false).await;
         };
         (index, studio.computers[index].spawn(stop))
     }));

@@ -9,8 +9,8 @@ use std::pin::pin;
 use std::rc::Rc;
 use std::time::Duration;
 
-use futures::FutureExt;
 use futures::future::{pending, select};
+use futures::{FutureExt, StreamExt, stream};
 use larkfs_fs::{Handle, WriteMode};
 use larkfs_host::Signal;
 
@@ -22,6 +22,8 @@ use crate::vfs::Vfs;
 
 /// An unfinished call may be waiting for a fill or a sweep, which can be slow.
 const UNFINISHED_TIME_MAX: Duration = Duration::from_secs(4);
+const FINISHED_AT_ONCE_MAX: usize = 32;
+const LOOK_INTERVAL: Duration = Duration::from_millis(1);
 
 #[derive(Default)]
 pub(super) struct Pauses {
@@ -72,6 +74,23 @@ impl Vfs {
             }
         }
         pause
+    }
+
+    /// The files whose last change may be only a part of its call.
+    pub fn amid_calls(&self) -> Vec<Vnode> {
+        let unfinished = self.pages.all().into_iter().filter(|it| it.writing.pauses.is_unfinished.get());
+        unfinished.map(|it| it.vnode()).collect()
+    }
+
+    /// Waits until each of those calls has sent its last part, or has let go of the inode's lock.
+    pub async fn finish_calls(&self) {
+        let finish = async |vnode| {
+            let (Some(pages), mut locked) = (self.pages.of(vnode), self.kernel.fsync(vnode)) else { return };
+            let is_unfinished = &pages.writing.pauses.is_unfinished;
+            while is_unfinished.get() && self.host.timeout(LOOK_INTERVAL, &mut locked).await.is_err() {}
+            is_unfinished.set(false);
+        };
+        stream::iter(self.amid_calls()).for_each_concurrent(FINISHED_AT_ONCE_MAX, finish).await
     }
 
     /// For when the kernel's size may be too large. It takes no lower one during a cached write past its end, and such a write
