@@ -247,6 +247,11 @@ impl Client {
         self.changes().rename(dir, name, new_dir, new_name, how).await
     }
 
+    /// While it lasts, no other node that asks for one moves a directory into, out of or within any of these.
+    pub fn take_move_turn(&self, dirs: impl IntoIterator<Item = Ino>) -> crate::MoveTurn {
+        self.parts.session.take_move_turn(dirs.into_iter().collect())
+    }
+
     /// Waits for the user's changes that are under way, even those whose callers have stopped waiting.
     pub async fn await_changes(&self) {
         self.parts.session.await_changes_of(self.user()).await

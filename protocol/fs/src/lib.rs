@@ -45,6 +45,6 @@ pub use larkfs_meta::{
 };
 pub use notes::Note;
 pub use reader::PinnedPages;
-pub use session::MOVES_ANNOUNCED_FOR;
+pub use session::{MOVES_ANNOUNCED_FOR, MoveTurn};
 pub use traffic::{Load, Traffic};
 pub use types::{Access, Allocate, DirEntry, Handle, Place, Renaming, Saving, Seek, Usage};

@@ -17,6 +17,7 @@
 //! | `fence` | Dropping a file's unsaved writes, and failing its handles. |
 //! | `reclaim` | Asking for locks again after the lease has ended, and losing them. |
 //! | `displaced` | Keeping out the late changes of a lock's former holder. |
+//! | `move_turns` | Asking for a turn at moving directories. |
 //! | `sweep` | Giving back idle tokens, and leaving the rolls of idle shards. |
 
 mod cached;
@@ -26,6 +27,7 @@ mod fence;
 mod file_tokens;
 mod invalidations;
 mod lock_users;
+mod move_turns;
 mod openers;
 mod recall;
 mod reclaim;
@@ -49,6 +51,7 @@ use larkfs_meta::{ListShown, Router, Serial, Token};
 use self::calls::ShardSession;
 pub(crate) use self::calls::{Order, Waiter, inode_in};
 use self::invalidations::PendingInvalidations;
+pub use self::move_turns::MoveTurn;
 pub use self::sweep::MOVES_ANNOUNCED_FOR;
 pub(crate) use self::tokens::Page;
 use self::tokens::Tokens;

@@ -59,7 +59,7 @@ impl Vfs {
             && !self.has_unreadable_handle(vnode);
         let may_keep = self.show(vnode, &attr)
             && is_current
-            && (attr.nlink > 0 || attr.kind != Kind::Directory)
+            && (attr.kind != Kind::Directory || attr.nlink > 0 && !self.sent_back.is_expected_in(vnode))
             && self.is_ready(vnode, &attr)
             && self.client.is_exact(&attr);
         let attr = self.with_room_for_stores(vnode, attr);

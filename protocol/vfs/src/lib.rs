@@ -15,7 +15,7 @@
 //! | `vnodes`, `errands` | What the kernel has been told, and what the node's own calls on the mount are for. |
 //! | `gates`, `settling` | Timeouts of attributes; making the kernel's sizes and rights true. |
 //! | `pages`, `fills`, `padding` | Dropping pages, filling them, and hiding the zeroes in the last one. |
-//! | `loans`, `moves`, `renames`, `unlinks` | Timeouts of names; directories that move; races with other machines' changes of names. |
+//! | `loans`, `moves`, `move_turns`, `renames`, `unlinks` | Timeouts of names; directories that move; races with other machines' changes of names. |
 //! | `rights`, `quotas` | On whose behalf a change is made; refusing more below a directory that is over its quota. |
 //! | `recalls`, `upkeep` | What happens when a token goes, and from time to time. |
 //! | `traffic` | Who is busy in which directory, for `larkfs top`. |
@@ -37,6 +37,7 @@ mod lapses;
 mod listings;
 mod loans;
 mod locks;
+mod move_turns;
 mod moves;
 mod names;
 mod notes;

@@ -34,7 +34,7 @@ const LOOKS_AT_ONCE: usize = 32;
 const TRIES_MAX: u32 = 16;
 const FIRST_PAUSE: Duration = Duration::from_millis(1);
 const STANDOFF_TIME: Duration = Duration::from_millis(100);
-const STANDOFF_LOOK_INTERVAL: Duration = Duration::from_millis(5);
+pub(crate) const STANDOFF_LOOK_INTERVAL: Duration = Duration::from_millis(5);
 const RETRY_WAIT_MAX: Duration = Duration::from_secs(1);
 const PATH_NAMES_MAX: usize = 2048;
 const NAMES_PER_STEP: usize = 1024;
@@ -57,6 +57,10 @@ impl Moves {
         self.followed.borrow().contains_key(&dir)
     }
 
+    pub fn is_any_awaited(&self) -> bool {
+        !self.awaited.borrow().is_empty()
+    }
+
     /// Returns whether the directory is being followed.
     pub fn note_finder(&self, dir: Vnode, thread: u32) -> bool {
         self.finders.borrow_mut().extend(self.is_following(dir).then_some((thread, dir)));
@@ -76,41 +80,34 @@ impl Vfs {
             == Some(true)
     }
 
+    /// True for a double too.
+    pub(crate) fn is_any_directory(&self, found: Option<Vnode>) -> bool {
+        found.and_then(|it| self.vnodes.get(it, |known| known.kind)?) == Some(Kind::Directory)
+    }
+
     /// Lasts for a `rename` or `rmdir`. If that is of a directory, it keeps the kernel's locks until the other machines
     /// have followed.
     pub(crate) fn begin_own_move(&self, found: Option<Vnode>) -> Option<impl Drop> {
-        let dir =
-            found.filter(|&it| self.vnodes.get(it, |known| known.kind) == Some(Some(Kind::Directory)))?;
+        let dir = found.filter(|_| self.is_any_directory(found))?;
         let (all, own) = (&self.moves.own, (dir.ino(), self.host.now()));
         all.borrow_mut().push(own);
         Some(scopeguard::guard((), move |()| all.borrow_mut().retain(|&it| it != own)))
     }
 
     /// For the mover. It does not wait long behind a move by this node, which may be waiting for its node in the same way.
-    /// That is certain if this node has moved the same directory on.
-    pub(crate) async fn await_following(&self, dir: Vnode, moved_to: Option<(Ino, Name)>) {
+    /// That can happen only if one of the two has no turn.
+    pub(crate) async fn await_following(&self, dir: Vnode) {
         let (Moves { awaited, own, ended, .. }, began) = (&self.moves, self.host.now());
         awaited.borrow_mut().push(dir);
         scopeguard::defer!(awaited.borrow_mut().retain(|&it| it != dir));
         ended.notify();
-        let has_moved_on = async || match &moved_to {
-            Some((parent, name)) => self
-                .client
-                .lookup(*parent, name.as_bytes())
-                .await
-                .is_ok_and(|it| it.is_none_or(|it| it.ino != dir.ino())),
-            None => false,
-        };
         while self
             .host
             .timeout(STANDOFF_LOOK_INTERVAL, ended.wait_until(|| !self.moves.is_following(dir)))
             .await
             .is_err()
         {
-            let is_stuck =
-                own.borrow().iter().any(|&(_, since)| self.host.now() - since.max(began) >= STANDOFF_TIME);
-            let is_moving_it = own.borrow().iter().any(|&(ino, _)| ino == dir.ino());
-            if is_stuck || is_moving_it && has_moved_on().await {
+            if own.borrow().iter().any(|&(_, since)| self.host.now() - since.max(began) >= STANDOFF_TIME) {
                 return;
             }
         }
@@ -119,6 +116,7 @@ impl Vfs {
     /// If a walk has failed to move a directory, Linux repeats it only once. So that waits, before it takes any lock. A
     /// `rename` never fails so, since it is given doubles, and it may have the very lock that the move needs.
     pub(crate) async fn await_before_retry(&self, origin: Origin) {
+        self.await_turn(origin).await;
         let Some(dir) = self.moves.finders.borrow_mut().remove(&origin.thread) else { return };
         if self.kernel.system_call(origin).await != SystemCall::Rename {
             let followed = self.moves.ended.wait_until(|| !self.moves.is_following(dir));

@@ -32,6 +32,7 @@ impl Vfs {
         self.await_before_retry(origin).await;
         let Some((attr, role)) = self.find(origin, &place).await? else {
             self.note_replaced(origin, &place, None);
+            self.sent_back.note_absent(origin.thread, &place);
             self.last_lookups.note(origin.thread, Found { place, given: None, names_version: 0 });
             return Ok(Lookup::Absent { timeout: Duration::ZERO });
         };
@@ -54,7 +55,9 @@ impl Vfs {
             return Ok(None);
         };
         let moved_by = self.vnodes.get(Vnode::new(attr.ino, 0), |known| known.moved_by).unwrap_or(0);
-        if self.last_lookups.may_want_double(origin.thread, place, &attr, moved_by)
+        let is_last_victim =
+            attr.kind == Kind::Directory && self.sent_back.has_lost_victim(origin.thread, place);
+        if (is_last_victim || self.last_lookups.may_want_double(origin.thread, place, &attr, moved_by))
             && self.kernel.system_call(origin).await == SystemCall::Rename
         {
             return Ok(Some((attr, Role::Double)));
@@ -277,17 +280,19 @@ impl Vfs {
         };
         let (returned, removed) = if leaves == Leaving::Target { (found[1], None) } else { (None, found[1]) };
         let how = Renaming { replace, victim: self.victim(removed), leaves };
-        if self.client.cached_attr(new_dir.ino()).is_some_and(|it| it.nlink == 0) {
-            // The old name was lent. The kernel now looks it up, and the call fails where that drops no name.
-            return Err(Error::STALE);
-        }
-        let _moving = [found[0], returned].map(|it| self.begin_own_move(it));
         let unlinking = self.begin_unlink(removed);
-        let replaced =
-            client.rename(dir.ino(), name, new_dir.ino(), new_name, how).await.map_err(Error::from);
-        self.last_lookups
-            .note_rename(origin.thread, (replaced == Err(Error::STALE)).then(|| to.name.clone()));
-        let replaced = replaced?;
+        let change = async {
+            if self.client.cached_attr(new_dir.ino()).is_some_and(|it| it.nlink == 0) {
+                // The old name was lent. The kernel now looks it up, and the call fails where that drops no name.
+                return Err(Error::STALE);
+            }
+            let _moving = [found[0], returned].map(|it| self.begin_own_move(it));
+            Ok(client.rename(dir.ino(), name, new_dir.ino(), new_name, how).await?)
+        };
+        let replaced = match [found[0], returned].into_iter().any(|it| self.is_any_directory(it)) {
+            true => self.in_turn(origin, (&from, &to), change).await?,
+            false => change.await?,
+        };
         self.end_unlink(unlinking, replaced).await;
         // The kernel would carry a timeout along to the new name.
         self.loans.revoked_in(dir).await;

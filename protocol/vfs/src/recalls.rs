@@ -155,8 +155,7 @@ impl larkfs_fs::Kernel for Recalls {
     fn relocate(&self, dir: Ino, moved_to: Option<(Ino, Name)>) -> Forgetting {
         self.briefly(dir, |vfs, dir| {
             vfs.follow(dir, moved_to.clone().map(|(_, name)| name));
-            let moved_to = moved_to.clone();
-            async move { _ = vfs.host.timeout(WAIT_MAX, vfs.await_following(dir, moved_to)).await }
+            async move { _ = vfs.host.timeout(WAIT_MAX, vfs.await_following(dir)).await }
         })
     }
 

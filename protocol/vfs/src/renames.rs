@@ -12,7 +12,7 @@ use std::cell::RefCell;
 use std::collections::BTreeMap;
 
 use larkfs_base::Ino;
-use larkfs_fs::{Attr, Kind, Name};
+use larkfs_fs::{Attr, Kind};
 
 use crate::ids::{ErrandId, Vnode};
 use crate::kernel::SystemCall;
@@ -35,8 +35,6 @@ pub(crate) struct Found {
 #[derive(Default)]
 pub(crate) struct LastLookups {
     generations: RefCell<[BTreeMap<u32, [Found; 2]>; 2]>,
-    /// The new name in each thread's last `rename`, if that has got `ESTALE`.
-    sent_back: RefCell<BTreeMap<u32, Name>>,
 }
 
 impl LastLookups {
@@ -52,15 +50,6 @@ impl LastLookups {
             *old = std::mem::take(young);
         }
         young.insert(thread, [found, earlier]);
-    }
-
-    pub fn note_rename(&self, thread: u32, sent_back: Option<Name>) {
-        let mut all = self.sent_back.borrow_mut();
-        all.remove(&thread);
-        if all.len() >= THREADS_MAX {
-            all.clear();
-        }
-        all.extend(sent_back.map(|name| (thread, name)));
     }
 
     /// The double that the thread has just been given under a name that is still true. A `rename` between two true names
@@ -83,9 +72,7 @@ impl LastLookups {
                 && it.names_version >= moved_by
                 && it.given.is_some_and(|(given, _)| given.ino() == attr.ino)
         };
-        attr.kind == Kind::Directory
-            && (self.sent_back.borrow().get(&thread) == Some(&place.name)
-                || self.of(thread).iter().flatten().any(is_elsewhere))
+        attr.kind == Kind::Directory && self.of(thread).iter().flatten().any(is_elsewhere)
             || self.double_of(thread, place, attr).is_some()
     }
 

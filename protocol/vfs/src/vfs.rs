@@ -17,6 +17,7 @@ use crate::kernel::Kernel;
 use crate::lapses::Lapses;
 use crate::listings::Bookmarks;
 use crate::loans::Loans;
+use crate::move_turns::SentBack;
 use crate::moves::Moves;
 use crate::pages::Pages;
 use crate::recalls::Recalls;
@@ -43,6 +44,7 @@ pub struct Vfs {
     pub(crate) loans: Loans,
     pub(crate) quotas: Quotas,
     pub(crate) moves: Moves,
+    pub(crate) sent_back: SentBack,
     pub(crate) last_lookups: LastLookups,
     pub(crate) executables: Executables,
     pub(crate) ranks: RefCell<Ranks>,
@@ -75,6 +77,7 @@ impl Vfs {
             loans: Loans::default(),
             quotas: Quotas::new(view),
             moves: Moves::default(),
+            sent_back: SentBack::default(),
             last_lookups: LastLookups::default(),
             executables: Executables::default(),
             ranks: RefCell::default(),

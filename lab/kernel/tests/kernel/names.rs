@@ -1,5 +1,6 @@
 //! Names that other machines change.
 
+use std::cell::RefCell;
 use std::rc::Rc;
 use std::time::Duration;
 
@@ -110,4 +111,29 @@ fn machines_can_take_turns_at_renaming_for_longer_than_there_are_aliases() {
             assert_eq!(renamed, Ok(()), "{kind}{turn}");
         }
     }
+}
+
+/// Each `rename` has locks that its kernel needs in order to follow the other.
+#[test]
+fn working_directories_follow_moves_that_two_machines_make_at_once() {
+    let (world, stations) = cluster();
+    for dir in ["wip", "done", "wip/0", "wip/1"] {
+        stations[0].run(async move |it| it.mkdir(dir).await.unwrap());
+    }
+    let workers = [0, 1]
+        .map(|own| stations[1 - own].run(async move |it| it.chdir(&format!("wip/{own}")).await.unwrap()));
+    let seen = Rc::new(RefCell::new(Vec::new()));
+    for (own, worker) in workers.into_iter().enumerate() {
+        let (mover, seen) = (stations[own].linux.program(0), seen.clone());
+        stations[own].computer.host().spawn(async move {
+            let paths = ["wip/", "done/", "wip/", "wip/a", "wip/b", "done/c"].map(|it| format!("{it}{own}"));
+            for step in paths.windows(2) {
+                mover.rename(&step[0], &step[1], RenameMode::Replace).await.unwrap();
+                seen.borrow_mut().push((worker.getcwd(), Ok(format!("/{}", step[1]))));
+            }
+        });
+    }
+    world.run_for(Duration::from_secs(10));
+    let (seen, true_paths): (Vec<_>, Vec<_>) = seen.take().into_iter().unzip();
+    assert_eq!((seen.len(), seen), (10, true_paths));
 }

@@ -1,0 +1,127 @@
+//! Keeping two machines that move directories from waiting for each other.
+//!
+//! A `rename` has its kernel's locks until the other kernels have followed it, and they need their own locks for that. So
+//! movers take **turns** at the directories that they lock. One that is in the way of another's move while it waits is **sent
+//! back** with `ESTALE`. Linux then lets go of the locks and begins again, and that second try waits at a gate.
+
+use std::cell::RefCell;
+use std::collections::BTreeMap;
+use std::time::Duration;
+
+use larkfs_base::{Ino, Instant};
+use larkfs_fs::MoveTurn;
+
+use crate::error::{Error, Result};
+use crate::ids::Vnode;
+use crate::kernel::SystemCall;
+use crate::moves::STANDOFF_LOOK_INTERVAL;
+use crate::types::Origin;
+use crate::vfs::Vfs;
+use crate::vnodes::Place;
+
+/// A mover then goes ahead without its turn.
+const WAIT_MAX: Duration = Duration::from_secs(1);
+/// A second try that takes longer has probably failed inside the kernel, which does not say so.
+const RETURN_TIME_MAX: Duration = Duration::from_millis(100);
+
+/// The threads whose `rename` of a directory has had its one `ESTALE`.
+#[derive(Default)]
+pub(crate) struct SentBack(RefCell<BTreeMap<u32, Mover>>);
+
+struct Mover {
+    from: Place,
+    to: Place,
+    turn: Option<MoveTurn>,
+    sent_at: Instant,
+    was_refused: bool,
+}
+
+impl SentBack {
+    /// Whether the directory's gate must stay shut.
+    pub fn is_expected_in(&self, dir: Vnode) -> bool {
+        self.0.borrow().values().any(|it| it.from.dir == dir && it.turn.is_some())
+    }
+
+    /// Whether its first try has found a victim under this name that had moved (see `renames`).
+    pub fn has_lost_victim(&self, thread: u32, place: &Place) -> bool {
+        self.is_bound_for(thread, place) && self.0.borrow()[&thread].was_refused
+    }
+
+    fn is_bound_for(&self, thread: u32, place: &Place) -> bool {
+        self.0
+            .borrow()
+            .get(&thread)
+            .is_some_and(|it| (it.to.dir.ino(), &it.to.name) == (place.dir.ino(), &place.name))
+    }
+
+    /// The second try ends here, unless this is its new name.
+    pub fn note_absent(&self, thread: u32, place: &Place) {
+        if !self.is_bound_for(thread, place) {
+            self.0.borrow_mut().remove(&thread);
+        }
+    }
+}
+
+impl Vfs {
+    /// Makes the `change` of a `RENAME` that moves a directory.
+    pub(crate) async fn in_turn<T>(
+        &self,
+        origin: Origin,
+        (from, to): (&Place, &Place),
+        change: impl Future<Output = Result<T>>,
+    ) -> Result<T> {
+        let earlier = self.sent_back.0.borrow_mut().remove(&origin.thread);
+        let is_first_try = earlier.is_none();
+        // The root's turn also stands for the kernel's one lock on all moves between directories.
+        let dirs =
+            [from.dir.ino(), to.dir.ino()].into_iter().chain((from.dir != to.dir).then_some(Ino::ROOT));
+        let turn = earlier.and_then(|it| it.turn).unwrap_or_else(|| self.client.take_move_turn(dirs));
+        // Only the system call is sure to try again.
+        let gives_way = self.is_in_the_way_before(&turn).await
+            && is_first_try
+            && self.kernel.system_call(origin).await == SystemCall::Rename;
+        let outcome = if gives_way { Err(Error::STALE) } else { change.await };
+        if is_first_try && matches!(outcome, Err(Error::STALE)) {
+            self.send_back(origin.thread, (from, to), turn, !gives_way);
+        }
+        outcome
+    }
+
+    /// Waits for the turn, unless somebody who comes first may need the caller's locks.
+    async fn is_in_the_way_before(&self, turn: &MoveTurn) -> bool {
+        let give_up_at = self.host.now() + WAIT_MAX;
+        while self.host.timeout(STANDOFF_LOOK_INTERVAL, turn.come()).await.is_err()
+            && self.host.now() < give_up_at
+        {
+            if self.moves.is_any_awaited() || self.sent_back.0.borrow().values().any(|it| it.turn.is_some()) {
+                return true;
+            }
+        }
+        false
+    }
+
+    fn send_back(&self, thread: u32, (from, to): (&Place, &Place), turn: MoveTurn, was_refused: bool) {
+        let (vfs, come, sent_at) = (self.shared(), turn.come(), self.host.now());
+        let mover = Mover { from: from.clone(), to: to.clone(), turn: Some(turn), sent_at, was_refused };
+        self.sent_back.0.borrow_mut().insert(thread, mover);
+        self.gates.shut(from.dir..=from.dir);
+        self.host.spawn(async move {
+            let _or_it_goes_ahead = vfs.host.timeout(WAIT_MAX, come).await;
+            vfs.host.sleep(RETURN_TIME_MAX).await;
+            let all = &vfs.sent_back.0;
+            all.borrow_mut().get_mut(&thread).filter(|it| it.sent_at == sent_at).map(|it| it.turn.take());
+            // It may only be slow, and must not be sent back twice.
+            vfs.host.sleep(10 * WAIT_MAX).await;
+            all.borrow_mut().retain(|&of, it| (of, it.sent_at) != (thread, sent_at));
+        });
+    }
+
+    /// For a request that may be the first of a second try, whose caller then has no lock.
+    pub(crate) async fn await_turn(&self, origin: Origin) {
+        let wait = |it: &Mover| Some((it.sent_at + WAIT_MAX, it.turn.as_ref()?.come()));
+        let Some((until, come)) = self.sent_back.0.borrow().get(&origin.thread).and_then(wait) else {
+            return;
+        };
+        let _or_it_goes_ahead = self.host.until(until, come).await;
+    }
+}
