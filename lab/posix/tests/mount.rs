@@ -22,6 +22,11 @@ fn the_keeper_acts_for_a_silent_node() {
 }
 
 #[test]
+fn an_append_shows_only_where_it_lands() {
+    run_with_links("old_ends", "2GiB");
+}
+
+#[test]
 fn handles_exchanges_and_overlays_work() {
     run_on_three_nodes("stacking");
 }

@@ -204,7 +204,8 @@ impl Vfs {
             // A direct write would take the last page from a reader here, and each growth would have to wait for that.
             // But the kernel splits a cached append.
             AccessMode::WriteOnly => flags.append || !pages.padding.has_cached_handle(),
-            AccessMode::ReadWrite => false,
+            // A cached append is copied into the pages at the kernel's end, wherever it will land.
+            AccessMode::ReadWrite => flags.append && self.kernel.abilities().maps_direct_files,
             // Such a reader recalls no writer, and meets no padding.
             AccessMode::ReadOnly => {
                 let is_written_directly =
