@@ -72,7 +72,7 @@ def an_append_never_shows_at_the_end_from_before_a_pause(a, b, *_):
 
 
 @root_scenario
-def nor_at_the_end_from_before_a_crash(a, b, *_):
+def an_append_never_shows_at_the_end_from_before_a_crash(a, b, *_):
     append_while_away(a, b, [by_open_flag], "kill")
 
 

@@ -161,12 +161,16 @@ impl Vfs {
                     false => None,
                 };
                 let sizes = self.kernel_sizes(vnode);
+                // A truncation that waits for its last page has set its size, and that fill may be waiting for this.
+                let may_set_size = |known: &Known| {
+                    known.imposed_on.is_some() && (known.is_shrinking || !pages.truncation_awaits_fill())
+                };
                 // A program here may have written past that end meanwhile.
                 let present = self.client.peek(vnode.ino()).await.map(|it| it.size);
                 if present.is_ok_and(|size| size != attr.size)
                     || self.kernel_sizes(vnode) != sizes
                     || !pages.padding.is_allowed()
-                    || self.vnodes.with(vnode, |known| known.imposed_on.is_some())
+                    || self.vnodes.with(vnode, |known| may_set_size(known))
                 {
                     return false;
                 }
