@@ -257,7 +257,7 @@ async fn open(thread: &Thread, inode: Rc<Inode>, flags: OpenFlags) -> Result<Fil
         thread.drop_pages(&inode, 0..u64::MAX).await;
     }
     if flags.truncate {
-        thread.set_attr(&inode, truncation(0, reply.fh)).await?;
+        thread.set_attr(&inode, AttrChange { fh: None, ..truncation(0, reply.fh) }).await?;
     }
     Ok(file)
 }

@@ -352,6 +352,11 @@ impl Client {
         is_known.then(|| file.buffer.borrow().size_after(file.tenure.committed_size()))
     }
 
+    /// Whether any of this node's writes to the file have yet to be saved.
+    pub fn has_writes(&self, ino: Ino) -> bool {
+        self.parts.files.has_writes(ino)
+    }
+
     /// Short only at the end of the file.
     pub async fn read(&self, handle: Handle, offset: u64, len: usize) -> Result<Rope> {
         self.parts.reader.read(handle, offset, len, Versions::One).await

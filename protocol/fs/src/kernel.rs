@@ -36,9 +36,14 @@ pub trait Kernel {
         future::ready(Box::new(()) as Box<dyn Any>).boxed_local()
     }
 
-    /// Another node's truncation is recalling this writer's token, which has gone by the time that the result is dropped.
-    fn outlast_truncation(&self, _ino: Ino, _mode: WriteMode) -> Box<dyn Any> {
-        Box::new(())
+    /// Another node is about to truncate a file, and is recalling this writer's token, if there is one. That has gone by the
+    /// time that the result is dropped. `None` if a call here should go first.
+    fn pause_for_truncation(
+        &self,
+        _ino: Ino,
+        _mode: Option<WriteMode>,
+    ) -> LocalBoxFuture<'static, Option<Box<dyn Any>>> {
+        future::ready(Some(Box::new(()) as Box<dyn Any>)).boxed_local()
     }
 
     /// Makes the kernel read an open file at least this far. It may wait as dropping pages does.

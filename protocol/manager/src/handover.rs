@@ -53,16 +53,22 @@ impl Manager {
             // Outside its turn, so that readers do not wait with it.
             self.await_sweeps(ino).await;
             let turn = self.write_tokens.take_turn(ino, Some(writer)).await;
-            while let rivals = self.rivals(ino, writer, mode)
-                && !rivals.is_empty()
-            {
-                // A holder whose call is waiting for a token may ask to go first.
+            let mut rivals = self.rivals(ino, writer, mode);
+            if yields_left > 0 {
+                let openers = self.tokens.borrow().holders(&[Token::Size(ino)]);
+                for opener in openers.into_keys().filter(|&it| it != writer) {
+                    rivals.entry(opener).or_insert_with(|| vec![Token::Inode(ino)]);
+                }
+            }
+            while !rivals.is_empty() {
+                // Whoever has the file open, and a call under way, may ask to go first.
                 if !self.send_recalls(rivals, None, yields_left > 0).await && yields_left > 0 {
                     yields_left -= 1;
                     drop(turn);
                     self.host().sleep(YIELD_TIME).await;
                     continue 'turns;
                 }
+                rivals = self.rivals(ino, writer, mode);
             }
             self.strike_off_absentees().await?;
             if self.end_of_sweeps(ino).await.is_none() {

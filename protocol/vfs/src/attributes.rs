@@ -51,6 +51,9 @@ impl Vfs {
             // Boxed, so that the commonest request needs only a small task.
             attr = Box::pin(self.make_ready(vnode, attr, fh)).await?;
         }
+        if fh.is_none() && self.may_fall_short(vnode, attr.size) {
+            attr = Box::pin(self.reach_for_stat(vnode, attr)).await?;
+        }
         if attr.kind == Kind::Directory && self.is_stranded(&attr) {
             return Err(Error::STALE);
         }

@@ -4,7 +4,10 @@
 //! large a size it would take the padding of a short answer for data.
 
 use std::ops::Range;
+use std::pin::pin;
 
+use futures::FutureExt;
+use futures::future::select;
 use larkfs_base::Rope;
 use larkfs_fs::Handle;
 
@@ -47,8 +50,8 @@ impl Vfs {
             self.lapses.in_time().await;
             pages.writing.stores.taken().await;
             if !pages.is_kept_serving() {
-                pages.swept().await;
-                self.client.acquire_map(handle).await?;
+                let token = pages.swept().then(|()| self.client.acquire_map(handle));
+                select(pin!(token), pin!(pages.until_kept_serving().map(Ok))).await.factor_first().0?;
             }
             if !request.begin_serving(PATIENCE * (1 << DOUBLINGS_MAX.min(times_overtaken))) {
                 continue;
@@ -60,7 +63,8 @@ impl Vfs {
             };
             let bytes = self.hide_hole(&pages, &asked, bytes, &hole).await?;
             let (attr, end) = (self.client.peek(vnode.ino()).await?, offset + bytes.len() as u64);
-            if !self.settle(vnode, &attr).await || self.settling.is_cutting(vnode) && !pages.is_kept_serving()
+            if !self.settle_size(vnode, &attr).await
+                || self.settling.is_cutting(vnode) && !pages.is_kept_serving()
             {
                 let ends_early = end < asked.end && *self.kernel_sizes(vnode).end() > end;
                 let cut = self.settling.stuck_cut(self, vnode).await;

@@ -13,7 +13,7 @@
 //! | `notes`, `restarts` | What outlives the node's process, and how the next goes on from there. |
 //! | `handles`, `executables` | Open files and directories. |
 //! | `vnodes`, `errands` | What the kernel has been told, and what the node's own calls on the mount are for. |
-//! | `gates`, `settling` | Timeouts of attributes; making the kernel's sizes and rights true. |
+//! | `gates`, `settling`, `reach` | Timeouts of attributes; making the kernel's sizes and rights true, before a mapping needs them. |
 //! | `pages`, `fills`, `padding` | Dropping pages, filling them, and hiding the zeroes in the last one. |
 //! | `loans`, `moves`, `move_turns`, `renames`, `unlinks` | Timeouts of names; directories that move; races with other machines' changes of names. |
 //! | `rights`, `quotas` | On whose behalf a change is made; refusing more below a directory that is over its quota. |
@@ -44,6 +44,7 @@ mod notes;
 mod padding;
 mod pages;
 mod quotas;
+mod reach;
 mod recalls;
 mod recovery;
 mod renames;

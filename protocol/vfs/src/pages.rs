@@ -41,6 +41,10 @@ pub(crate) struct FilePages {
     filled_at: Cell<Option<Instant>>,
     /// The latest lapse after which the kernel has had the true size.
     pub caught_up_at_lapse: Cell<u64>,
+    /// A call here has made the file longer, and may have yet to raise the kernel's size.
+    pub is_growth_unseen: Cell<bool>,
+    /// How long other machines' saves have perhaps been in a deadlock with its settling. A save that is sent again adds to it.
+    pub deadlock_time: Cell<Duration>,
     pub padding: Padding,
     /// A truncation to this size has been answered, and its caller may yet clear the rest of that page.
     pub truncated_to: Cell<Option<u64>>,
@@ -128,6 +132,11 @@ impl FilePages {
         self.is_changing.get()
     }
 
+    /// Such a request may be waiting for another machine.
+    pub fn has_unanswered_change(&self) -> bool {
+        self.is_changing() || !self.writing.stores.unanswered().is_empty()
+    }
+
     /// Sweeps go round the pages that overlap `bytes`, until the result is dropped.
     pub fn lock(self: &Rc<Self>, bytes: Range<u64>) -> Locked {
         let bytes = bytes.start - bytes.start % PAGE_BYTES..bytes.end.next_multiple_of(PAGE_BYTES);
@@ -143,6 +152,10 @@ impl FilePages {
             || self.filled_at.get().is_some_and(|at| self.host.now() - at < READING_PAUSE_MAX)
     }
 
+    pub fn has_been_read(&self) -> bool {
+        self.filled_at.get().is_some()
+    }
+
     pub fn locked(&self) -> Vec<Range<u64>> {
         self.locked.borrow().iter().map(|it| it.bytes.clone()).collect()
     }
@@ -155,6 +168,10 @@ impl FilePages {
     /// recall. `None` if a sweep is under way.
     pub fn keep_serving(self: &Rc<Self>, patience: Duration) -> Option<Locked> {
         Some(self.lock(0..0)).filter(|it| it.begin_serving(patience))
+    }
+
+    pub async fn until_kept_serving(&self) {
+        self.changed.wait_until(|| self.is_kept_serving()).await
     }
 
     pub async fn cut_ended(&self) {
@@ -249,7 +266,8 @@ impl FilePages {
 
     /// Waits until the size can rise without showing anybody padding.
     pub async fn ready_to_grow(&self) {
-        self.swept().await;
+        let may_have_zeroes = || self.padding.start().or(self.truncated_to.get()).is_some();
+        self.changed.wait_until(|| !self.is_being_swept() || !may_have_zeroes()).await;
         self.padding.released().await
     }
 
@@ -294,15 +312,14 @@ impl FilePages {
         }
     }
 
-    /// Waits for the fills that have begun to be served.
-    /// For the fills in `bytes` that are being served, and for a cut.
+    /// Waits for the fills in `bytes` that are being served, and for a cut.
     pub async fn await_answers(&self, bytes: &Range<u64>) {
         let matters = |it: &&Rc<Request>| it.bytes.is_empty() || overlap(&it.bytes, bytes);
         let latest =
             || self.locked.borrow().iter().filter(matters).filter_map(|it| it.served_until.get()).max();
-        while let Some(until) = latest()
-            && self.host.until(until, self.changed.notified()).await.is_ok()
-        {}
+        while let Some(until) = latest().filter(|&it| it > self.host.now()) {
+            let _or_it_may_have_been_put_off = self.host.until(until, self.changed.notified()).await;
+        }
         self.locked.borrow().iter().filter(matters).for_each(|it| it.served_until.set(None));
     }
 
@@ -392,6 +409,8 @@ impl Pages {
             sweeps: Cell::new(0),
             filled_at: Cell::new(None),
             caught_up_at_lapse: Cell::new(0),
+            is_growth_unseen: Cell::new(false),
+            deadlock_time: Cell::default(),
             truncated_to: Cell::new(None),
             padding: Padding::new(&self.host, self.kernel.clone(), vnode),
             extent: RefCell::default(),

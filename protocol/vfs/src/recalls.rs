@@ -61,16 +61,16 @@ impl Recalls {
         let open = self.vfs().map(|vfs| vfs.pages.all_of(ino)).unwrap_or_default();
         join_all(open.into_iter().filter_map(|pages| Some(work(self.vfs()?, pages)))).boxed_local()
     }
+}
 
-    fn settle(&self, ino: Ino) -> Forgetting {
-        self.briefly(ino, async |vfs, vnode| {
-            vfs.settle_unasked(vnode).await;
-            if let Some(pages) = vfs.pages.of(vnode) {
-                let patience = if vfs.kernel.abilities().runs_errands { STUCK_AFTER } else { PATIENCE };
-                let _or_its_holder_is_waiting =
-                    vfs.host.timeout(patience, pages.writing.former_ends.passed()).await;
-            }
-        })
+impl Vfs {
+    pub(crate) async fn settle_for_others(self: Rc<Self>, vnode: Vnode) {
+        self.settle_unasked(vnode).await;
+        if let Some(pages) = self.pages.of(vnode) {
+            let patience = if self.kernel.abilities().runs_errands { STUCK_AFTER } else { PATIENCE };
+            let _or_its_holder_is_waiting =
+                self.host.timeout(patience, pages.writing.former_ends.passed()).await;
+        }
     }
 }
 
@@ -105,13 +105,13 @@ impl larkfs_fs::Kernel for Recalls {
         self.for_each_open(ino, Vfs::pause_for_client).map(|pauses| Box::new(pauses) as _).boxed_local()
     }
 
-    fn outlast_truncation(&self, ino: Ino, mode: WriteMode) -> Box<dyn Any> {
-        let for_all = |vfs: Rc<Vfs>| {
-            Vec::from_iter(
-                vfs.pages.all_of(ino).into_iter().map(|it| vfs.clone().outlast_truncation(it, mode)),
-            )
-        };
-        Box::new(self.vfs().map(for_all))
+    fn pause_for_truncation(
+        &self,
+        ino: Ino,
+        mode: Option<WriteMode>,
+    ) -> LocalBoxFuture<'static, Option<Box<dyn Any>>> {
+        let pauses = self.for_each_open(ino, |vfs, pages| vfs.pause_for_truncation(pages, mode));
+        pauses.map(|all| Some(Box::new(Option::<Vec<_>>::from_iter(all)?) as _)).boxed_local()
     }
 
     fn make_way(&self, ino: Ino) -> LocalBoxFuture<'static, ()> {
@@ -135,21 +135,17 @@ impl larkfs_fs::Kernel for Recalls {
     }
 
     fn grow(&self, ino: Ino, size: u64) -> Forgetting {
-        let (settled, vfs) = (self.settle(ino), self.vfs().map(|vfs| (vfs.host.now() + WAIT_MAX, vfs)));
-        Box::pin(async move {
-            settled.await;
-            if let Some((_, vfs)) = vfs.filter(|(given_up_at, vfs)| vfs.host.now() >= *given_up_at) {
-                vfs.bar_if_behind(ino, size).await;
-            }
-        })
+        self.for_each_open(ino, |vfs, pages| vfs.detach(vfs.clone().reach_for_save(pages, size)))
+            .map(drop)
+            .boxed_local()
     }
 
-    fn shrink(&self, ino: Ino, _: u64) -> Forgetting {
-        self.settle(ino)
+    fn shrink(&self, ino: Ino, size: u64) -> Forgetting {
+        self.grow(ino, size)
     }
 
     fn renew_owner(&self, ino: Ino) -> Forgetting {
-        self.settle(ino)
+        self.briefly(ino, Vfs::settle_for_others)
     }
 
     fn relocate(&self, dir: Ino, moved_to: Option<(Ino, Name)>) -> Forgetting {

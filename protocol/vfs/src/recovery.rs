@@ -7,7 +7,6 @@ use std::rc::Rc;
 use std::time::Duration;
 
 use futures::{StreamExt, stream};
-use larkfs_base::Ino;
 use larkfs_map::View;
 
 use crate::ids::Vnode;
@@ -66,24 +65,23 @@ impl Vfs {
         self.recovery.outgrown.take();
     }
 
-    /// Another machine's save is about to return. If the kernel could not be given its `size` in time, copies must be held.
-    pub(crate) async fn bar_if_behind(&self, ino: Ino, size: u64) {
+    /// Another machine's save is about to return, and the kernel could not be given its size. So copies must be held.
+    pub(crate) async fn bar(&self, pages: &FilePages) {
         let (keeper, give_up_at) = (&self.lapses.keeper, self.host.now() + MARGIN);
-        for pages in self.pages.all_of(ino) {
-            if *self.kernel_sizes(pages.vnode()).start() < size && self.has_caught_up(&pages) {
-                self.host.meters().add("mount_growths_barred", 1);
-                pages.caught_up_at_lapse.set(NO_LAPSE);
-                keeper.note_recovery(NO_LAPSE);
-                self.recovery.bars.update(|bars| bars + 1);
-                self.lapses.view.lease_changed().notify();
-            }
-            while !self.has_caught_up(&pages) && !keeper.is_barred() && self.host.now() < give_up_at {
-                self.host.sleep(BAR_LOOK_INTERVAL).await;
-            }
+        if self.has_caught_up(pages) {
+            tracing::warn!(vnode = ?pages.vnode(), "a file has grown elsewhere, and the kernel could not be told in time");
+            self.host.meters().add("mount_growths_barred", 1);
+            pages.caught_up_at_lapse.set(NO_LAPSE);
+            keeper.note_recovery(NO_LAPSE);
+            self.recovery.bars.update(|bars| bars + 1);
+            self.lapses.view.lease_changed().notify();
+        }
+        while !self.has_caught_up(pages) && !keeper.is_barred() && self.host.now() < give_up_at {
+            self.host.sleep(BAR_LOOK_INTERVAL).await;
         }
     }
 
-    fn has_caught_up(&self, pages: &FilePages) -> bool {
+    pub(crate) fn has_caught_up(&self, pages: &FilePages) -> bool {
         pages.caught_up_at_lapse.get() == self.lapses.keeper.lapses()
     }
 

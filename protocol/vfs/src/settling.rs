@@ -6,6 +6,7 @@
 
 use std::cell::RefCell;
 use std::collections::{BTreeMap, BTreeSet};
+use std::future::pending;
 use std::ops::RangeInclusive;
 use std::rc::Rc;
 use std::time::Duration;
@@ -18,7 +19,8 @@ use crate::errands::Errand;
 use crate::error::{Error, Result};
 use crate::ids::{ErrandId, Vnode};
 use crate::kernel::{Finished, KernelCopy};
-use crate::pages::{FilePages, PAGE_BYTES, STUCK_AFTER};
+use crate::pages::{FilePages, Locked, PAGE_BYTES, STUCK_AFTER};
+use crate::reach::STARVATION_TIME_MAX;
 use crate::types::{AttrReply, Origin};
 use crate::vfs::Vfs;
 use crate::vnodes::{Known, rights_of};
@@ -26,7 +28,7 @@ use crate::vnodes::{Known, rights_of};
 /// The longest that one step may keep another machine waiting.
 pub(crate) const PATIENCE: Duration = Duration::from_millis(250);
 /// A thread that has changed the copy may go on to wait for a page, so the copy is looked at this often.
-const PEEK_INTERVAL: Duration = Duration::from_millis(1);
+pub(crate) const PEEK_INTERVAL: Duration = Duration::from_millis(1);
 
 #[derive(Default)]
 pub(crate) struct Settling {
@@ -38,6 +40,14 @@ pub(crate) struct Settling {
 }
 
 impl Settling {
+    async fn take_turn(&self, vnode: Vnode) -> impl Drop {
+        self.changed.wait_until(|| self.under_way.borrow_mut().insert(vnode)).await;
+        scopeguard::guard((), move |()| {
+            self.under_way.borrow_mut().remove(&vnode);
+            self.changed.notify();
+        })
+    }
+
     pub fn is_cutting(&self, vnode: Vnode) -> bool {
         self.cuts.borrow().contains_key(&vnode)
     }
@@ -60,24 +70,33 @@ impl Vfs {
         self.vnodes.get(vnode, is_right).unwrap_or(false)
     }
 
-    /// The rights always become right. Returns false if the size cannot at present: the kernel is resizing the file itself, or the size is to fall while
-    /// fills may wait for their token. Such a fill settles the vnode before it is answered.
+    /// The rights always become right. Returns false if the size cannot at present.
     pub(crate) async fn settle(&self, vnode: Vnode, attr: &Attr) -> bool {
         if self.is_settled(vnode, attr) {
             return true;
         }
         let (vfs, attr) = (self.shared(), *attr);
-        self.detach(async move {
-            let Settling { under_way, changed, .. } = &vfs.settling;
-            let (errand, _given_up) = vfs.errands.begin(Errand::Refresh(vnode, Box::new(attr)));
-            changed.wait_until(|| under_way.borrow_mut().insert(vnode)).await;
-            let is_settled = vfs.is_settled(vnode, &attr) || vfs.install(errand, vnode, &attr).await || vfs.install_rights(vnode, &attr).await;
-            tracing::debug!(?vnode, attr.size, attr.version, sizes = ?vfs.kernel_sizes(vnode), is_settled, "settled");
-            under_way.borrow_mut().remove(&vnode);
-            changed.notify();
-            is_settled
-        })
+        self.detach(
+            async move { vfs.try_settling(vnode, &attr).await || vfs.install_rights(vnode, &attr).await },
+        )
         .await
+    }
+
+    /// For a fill. New rights may have to wait for a call that is waiting for that.
+    pub(crate) async fn settle_size(&self, vnode: Vnode, attr: &Attr) -> bool {
+        let has_size = || self.kernel_sizes(vnode) == (attr.size..=attr.size);
+        let (vfs, attr) = (self.shared(), *attr);
+        has_size() || self.detach(async move { vfs.try_settling(vnode, &attr).await }).await || has_size()
+    }
+
+    /// It fails if the kernel is resizing the file itself, or if the size is to fall while fills may wait for their token. Such
+    /// a fill settles the size before it is answered.
+    async fn try_settling(&self, vnode: Vnode, attr: &Attr) -> bool {
+        let (errand, _given_up) = self.errands.begin(Errand::Refresh(vnode, Box::new(*attr)));
+        let _turn = self.settling.take_turn(vnode).await;
+        let is_settled = self.is_settled(vnode, attr) || self.install(errand, vnode, attr).await;
+        tracing::debug!(?vnode, attr.size, attr.version, sizes = ?self.kernel_sizes(vnode), is_settled, "settled");
+        is_settled
     }
 
     /// For a caller that will go by the kernel's size. It may recall a writer. Returns the attributes that it has reached.
@@ -177,7 +196,9 @@ impl Vfs {
                 let is_current =
                     self.client.holds_map(vnode.ino()) && self.client.size(vnode.ino()) == Some(attr.size);
                 serving = is_current.then(|| pages.keep_serving(PATIENCE)).flatten().map(|it| (it, pause));
-                if serving.is_none() && pages.is_being_read() {
+                // A page that could be stored to is never filled without the token.
+                let may_need_token = pages.has_been_read() && pages.writing.stores.has_mapper();
+                if serving.is_none() && (pages.is_being_read() || may_need_token) {
                     return false;
                 }
             }
@@ -240,9 +261,11 @@ impl Vfs {
         let (errand, _given_up) = self.errands.begin(Errand::ShowRights(Box::new(*attr)));
         let mut touched = None;
         while self.vnodes.get(vnode, are_old) == Some(true) {
-            let sizes = self.find_size(vnode).await;
             let touch = touched.get_or_insert_with(|| self.kernel.touch(errand, vnode));
-            if self.host.timeout(PEEK_INTERVAL, touch).await.is_ok() {
+            let has_touched = self.host.timeout(PEEK_INTERVAL, touch).await.is_ok();
+            let _turn = self.settling.take_turn(vnode).await;
+            let sizes = self.find_size(vnode).await;
+            if has_touched || self.vnodes.get(vnode, are_old) != Some(true) {
                 touched = None;
             } else if sizes.start() == sizes.end() && self.kernel_sizes(vnode) == sizes {
                 self.refresh_sparing_pages(vnode, *attr).await;
@@ -309,15 +332,16 @@ impl Vfs {
         }
         pages.ready_to_grow().await;
         // A program here may have truncated the file meanwhile, or be writing at its end.
-        if self.client.size(vnode.ino()).is_some_and(|present| present < size) || !pages.padding.is_allowed()
-        {
+        let is_truncated = self.client.size(vnode.ino()).is_some_and(|seen| seen < size)
+            && !self.client.peek(vnode.ino()).await.is_ok_and(|present| present.size >= size);
+        if is_truncated || !pages.padding.is_allowed() {
             return false;
         } else if *self.kernel_sizes(vnode).start() >= size {
             return true;
         }
         self.errands.give_up_refreshing_below(vnode, size);
         self.note_outgrown(vnode, size);
-        self.vnodes.get(vnode, |known| known.sizes = *known.sizes.start()..=size.max(*known.sizes.end()));
+        self.vnodes.get(vnode, |known| known.may_have_size(size));
         let raised = self.kernel.raise_size(vnode, size).map(|()| None).shared();
         let is_raised = |copy: KernelCopy| copy.size >= size;
         let has_risen = self.watch(vnode, raised.clone(), is_raised).await.is_none_or(is_raised);
@@ -336,7 +360,7 @@ impl Vfs {
         errand: ErrandId,
         vnode: Vnode,
         attr: &Attr,
-        serving: impl Sized + 'static,
+        serving: Option<(Locked, impl Sized + 'static)>,
     ) -> bool {
         if !self.kernel.abilities().runs_errands {
             // Then the program's own answer has to do.
@@ -344,9 +368,12 @@ impl Vfs {
                 .get(vnode, |it| (it.rights, it.sizes) = (Some(rights_of(attr)), attr.size..=attr.size));
             return true;
         }
+        // Its thread may take the answer in long after this has stopped watching.
+        self.vnodes.get(vnode, |known| known.may_have_size(attr.size));
         let sizes = self.kernel_sizes(vnode);
         let refreshed = self.kernel.refresh(errand, vnode).shared();
-        if *sizes.end() > attr.size && self.pages.of(vnode).is_some() {
+        if let Some(pages) = self.pages.of(vnode).filter(|_| *sizes.end() > attr.size) {
+            let serving = serving.map(|it| self.host.spawn_scoped(self.shared().serve_for_cut(pages, it)));
             self.begin_cut(vnode, (errand, attr.size), refreshed.clone().map(|_| drop(serving)));
         }
         if let Some(pages) = self.pages.of(vnode) {
@@ -366,6 +393,18 @@ impl Vfs {
             }
         });
         copy == wanted
+    }
+
+    /// Keeps the token for as long as the cut can lack nothing but a core.
+    async fn serve_for_cut(self: Rc<Self>, pages: Rc<FilePages>, (serving, _pause): (Locked, impl Sized)) {
+        let (give_up_at, lapses) = (self.host.now() + STARVATION_TIME_MAX, self.lapses.count());
+        while pages.is_kept_serving() && self.lapses.count() == lapses && self.host.now() < give_up_at {
+            if !pages.has_unanswered_change() {
+                serving.begin_serving(PATIENCE);
+            }
+            self.host.sleep(STUCK_AFTER).await;
+        }
+        pending().await
     }
 
     fn begin_cut(&self, vnode: Vnode, cut: (ErrandId, u64), end: impl Future<Output = ()> + 'static) {
@@ -487,7 +526,7 @@ impl Vfs {
 
     fn note_shown(&self, vnode: Vnode, attr: &Attr) {
         self.vnodes.with(vnode, |known| {
-            known.sizes = attr.size.min(*known.sizes.start())..=attr.size.max(*known.sizes.end());
+            known.may_have_size(attr.size);
             (known.version, known.mtime) = (known.version.max(attr.version), Some(attr.mtime));
             known.last_attr = (attr.kind == Kind::Fifo).then(|| Box::new(*attr));
         })
@@ -523,7 +562,10 @@ impl Vfs {
     pub(crate) fn note_growth(&self, vnode: Vnode, end: u64) {
         self.note_outgrown(vnode, end);
         self.errands.give_up_refreshing_below(vnode, end);
-        self.pages.of(vnode).inspect(|pages| pages.writing.former_ends.note_growth(end));
+        if let Some(pages) = self.pages.of(vnode) {
+            pages.writing.former_ends.note_growth(end);
+            pages.is_growth_unseen.update(|is| is || end > *self.kernel_sizes(vnode).start());
+        }
         self.vnodes
             .get(vnode, |known| known.sizes = end.max(*known.sizes.start())..=end.max(*known.sizes.end()));
     }

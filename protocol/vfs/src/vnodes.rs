@@ -152,6 +152,10 @@ impl Known {
         }
     }
 
+    pub fn may_have_size(&mut self, size: u64) {
+        self.sizes = size.min(*self.sizes.start())..=size.max(*self.sizes.end());
+    }
+
     pub fn place(&self) -> Option<&Place> {
         self.place.as_ref()
     }

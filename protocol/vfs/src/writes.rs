@@ -190,7 +190,7 @@ impl Vfs {
         if grows {
             pages.padding.released().await;
         }
-        if !is_in_pages {
+        if grows || !is_in_pages {
             // The file may be shorter by the time that the kernel raises its size.
             self.vnodes.get(vnode, |known| known.imposed_on = Some(origin.thread));
             pages.writing.last_aim.replace(aim.clone());

@@ -96,3 +96,20 @@ impl Workstation {
         })
     }
 }
+
+/// Runs a test on both kernels, with threads that are preempted at random. `LARKFS_SEEDS=100..200` runs other seeds.
+pub fn for_each_seed_with(stall_max: Duration, test: impl Fn(&World, &[Workstation], &mut fastrand::Rng)) {
+    let chosen = std::env::var("LARKFS_SEEDS").ok().map(|range| {
+        let (start, end) = range.split_once("..").expect("LARKFS_SEEDS must be a range");
+        start.parse().unwrap()..end.parse().unwrap()
+    });
+    let fails = |&seed: &u64| {
+        let run = std::panic::AssertUnwindSafe(|| {
+            let (world, stations) =
+                cluster_with(larkfs_kernel::Settings { seed, is_recent: seed % 2 == 1, stall_max });
+            test(&world, &stations, &mut world.random())
+        });
+        std::panic::catch_unwind(run).inspect_err(|_| eprintln!("that was seed {seed}")).is_err()
+    };
+    assert_eq!(Vec::from_iter(chosen.unwrap_or(0..8).filter(fails)), [], "these seeds failed");
+}

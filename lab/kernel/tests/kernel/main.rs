@@ -2,6 +2,7 @@
 
 mod caching;
 mod cluster;
+mod loads;
 mod names;
 mod races;
 mod settling;

@@ -74,25 +74,14 @@ impl Session {
     }
 
     /// Does what the recall of `tokens` asks of an open file. Returns whether its writes are saved, if they were asked for.
-    /// For a truncation, false means that it keeps its tokens, and asks to go first.
-    pub(super) async fn yield_file(
-        &self,
-        file: &Rc<File>,
-        tokens: &[Token],
-        serial: Serial,
-        is_truncation: bool,
-    ) -> bool {
+    pub(super) async fn yield_file(&self, file: &Rc<File>, tokens: &[Token], serial: Serial) -> bool {
         let ino = file.ino;
         let is_writer_recalled = tokens.iter().any(|it| it.ino() == ino && it.write_mode().is_some());
         let is_map_recalled = tokens.contains(&Token::Map(ino));
         if is_writer_recalled || is_map_recalled {
             self.await_end_of_tenure(file, is_writer_recalled, is_map_recalled).await;
             file.tenure.note_recall(serial);
-            // A call that is waiting for a token goes by the kernel's size, which the truncation would make false.
-            let goes_first = || is_truncation && !is_writer_recalled && file.tenure.wanted().is_some();
-            if !self.give_up_unless(file, is_writer_recalled, is_map_recalled, goes_first).await {
-                return false;
-            }
+            self.give_up(file, is_writer_recalled, is_map_recalled).await;
             // The recall of the gate may have begun a drop of its own.
             file.changed.wait_until(|| !is_map_recalled || !file.is_giving_up_map()).await;
         } else if tokens.contains(&Token::Gate(ino)) {
@@ -130,17 +119,6 @@ impl Session {
     }
 
     pub async fn give_up(&self, file: &Rc<File>, writing: bool, map: bool) {
-        self.give_up_unless(file, writing, map, || false).await;
-    }
-
-    /// `keeps` is asked once writes have paused. Returns whether the tokens have gone.
-    async fn give_up_unless(
-        &self,
-        file: &Rc<File>,
-        writing: bool,
-        map: bool,
-        keeps: impl Fn() -> bool,
-    ) -> bool {
         let (ino, tenure) = (file.ino, &file.tenure);
         // That drop may end at any moment, and no other would follow it. So nothing may be filled under this token.
         if map && tenure.is(Activity::DroppingOldPages) {
@@ -156,9 +134,7 @@ impl Session {
             true => Some(self.0.kernel.pause_writes(ino).await),
             false => None,
         };
-        if keeps() {
-            return false;
-        } else if !tenure.is_stranded() {
+        if !tenure.is_stranded() {
             file.end_write();
         }
         let _returning = writing.then(|| file.begin(Activity::Returning));
@@ -197,7 +173,6 @@ impl Session {
         if tenure.is(Activity::DroppingOldPages) || !file.buffer.borrow().batches.iter().all(is_covered) {
             tenure.strand();
         }
-        true
     }
 
     /// The lease has changed, and all tokens have gone with the old one.

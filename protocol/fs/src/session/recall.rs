@@ -106,23 +106,25 @@ impl Session {
         self.host().meters().add("client_recalls", 1);
         self.meet_term(shard, serial.term);
         let mut kept = Vec::new();
-        let written =
-            tokens.iter().find_map(|it| Some((it.ino(), it.write_mode()?))).filter(|_| is_truncation);
-        let writes_kept_out = written.map(|(ino, mode)| self.0.kernel.outlast_truncation(ino, mode));
+        let resized = tokens.iter().find(|token| matches!(token, Token::Size(_))).map(Token::ino);
+        let mut writes_kept_out = None;
+        if let Some(ino) = tokens.first().map(Token::ino).filter(|_| is_truncation && resized.is_none()) {
+            let mode = tokens.iter().find_map(Token::write_mode);
+            writes_kept_out = self.0.kernel.pause_for_truncation(ino, mode).await;
+            if writes_kept_out.is_none() {
+                return [tokens, vec![Token::Unsaved(ino)]].concat();
+            }
+        }
         if let Some(file) = tokens
             .iter()
             .rfind(|it| !matches!(it, Token::Inode(_)))
             .and_then(|it| self.0.files.file(it.ino()))
-            && !self.yield_file(&file, &tokens, serial, is_truncation).await
+            && !self.yield_file(&file, &tokens, serial).await
         {
-            if is_truncation {
-                return [tokens, vec![Token::Unsaved(file.ino)]].concat();
-            }
             kept.push(Token::Unsaved(file.ino));
         }
         self.let_go(tokens.clone());
         drop(writes_kept_out);
-        let resized = tokens.iter().find(|token| matches!(token, Token::Size(_))).map(Token::ino);
         if let Some(ino) = resized {
             self.grow(ino, size);
         }

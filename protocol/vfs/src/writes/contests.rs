@@ -48,7 +48,7 @@ impl Vfs {
         let had_token = holds_token();
         scopeguard::guard(self.clone().pause_writes(pages.clone()).await, move |pause| {
             if pages.writing.contest.is_on(self.host.now()) && had_token && !holds_token() {
-                self.regain_token(vnode, WriteMode::Write, pause);
+                self.regain_token(vnode, Some(WriteMode::Write), pause);
             }
         })
     }

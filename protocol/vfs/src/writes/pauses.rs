@@ -4,19 +4,20 @@
 //! answered. It holds the inode's lock meanwhile. So the node takes that lock by an `fsync` of its own, and leaves that
 //! unanswered for the length of the **pause**.
 
+use std::any::Any;
 use std::cell::Cell;
 use std::pin::pin;
 use std::rc::Rc;
 use std::time::Duration;
 
-use futures::future::{pending, select};
+use futures::future::{Either, pending, select};
 use futures::{FutureExt, StreamExt, stream};
 use larkfs_fs::{Handle, WriteMode};
-use larkfs_host::Signal;
+use larkfs_host::{Signal, Task};
 
 use crate::error::Result;
 use crate::ids::Vnode;
-use crate::pages::{FilePages, WHOLE_FILE};
+use crate::pages::{FilePages, STUCK_AFTER, WHOLE_FILE};
 use crate::settling::PATIENCE;
 use crate::vfs::Vfs;
 
@@ -33,10 +34,22 @@ pub(super) struct Pauses {
     wanted: Cell<usize>,
     /// Requests that have the inode's lock and are changing nothing: each `FSYNC`, and those that wait for a token.
     idle_holders: Cell<usize>,
+    /// The node's own `FSYNC` is among them.
+    has_lock: Cell<bool>,
+    /// Keeps a pause wanted until a truncation that has given way comes again.
+    until_truncation: Cell<Option<Task>>,
     changed: Signal,
 }
 
 impl Pauses {
+    fn want(pages: &Rc<FilePages>) -> impl Drop + use<> {
+        pages.writing.pauses.wanted.update(|count| count + 1);
+        scopeguard::guard(pages.clone(), |pages| {
+            pages.writing.pauses.wanted.update(|count| count - 1);
+            pages.writing.pauses.changed.notify();
+        })
+    }
+
     pub fn idle(&self) -> impl Drop {
         self.idle_holders.update(|count| count + 1);
         self.is_unfinished.set(false);
@@ -48,12 +61,7 @@ impl Pauses {
 impl Vfs {
     /// The pause lasts until the result is dropped.
     pub(crate) async fn pause_writes(self: Rc<Self>, pages: Rc<FilePages>) -> impl Drop {
-        let pauses = &pages.writing.pauses;
-        pauses.wanted.update(|count| count + 1);
-        let pause = scopeguard::guard(pages.clone(), |pages| {
-            pages.writing.pauses.wanted.update(|count| count - 1);
-            pages.writing.pauses.changed.notify();
-        });
+        let (pauses, pause) = (&pages.writing.pauses, Pauses::want(&pages));
         let is_paused = || pauses.idle_holders.get() > 0;
         // The kernel may have a page whose fill has yet to arrive, and which an unfinished call will clear.
         let may_be_amid_call = pauses.has_had_pieces.get() || pauses.is_unfinished.get();
@@ -103,23 +111,51 @@ impl Vfs {
         self.client.is_open_for_writing(pages.vnode().ino()).then(|| self.host.spawn_scoped(pause))
     }
 
-    /// A call that waited for its token would go by the size from before the next truncation, and then wait for a fill that
-    /// cannot be answered. So once the result has been dropped, the token is fetched back before any call may begin.
-    pub(crate) fn outlast_truncation(
+    /// A call that is overtaken by another machine's truncation keeps the kernel's size too large, and may wait for a fill that
+    /// cannot be answered under that. So it goes first, which `None` says. Otherwise no call begins until the result has been
+    /// dropped, the size has fallen, and the token is back.
+    pub(crate) async fn pause_for_truncation(
         self: Rc<Self>,
         pages: Rc<FilePages>,
-        mode: WriteMode,
-    ) -> Option<impl Drop> {
-        let vnode = pages.vnode();
-        let pause = self.keep_writes_out(&pages).filter(|_| pages.is_being_read())?;
-        Some(scopeguard::guard((), move |()| self.regain_token(vnode, mode, pause)))
+        mode: Option<WriteMode>,
+    ) -> Option<Box<dyn Any>> {
+        let (vnode, pauses) = (pages.vnode(), &pages.writing.pauses);
+        if !self.client.is_open_for_writing(vnode.ino()) || !pages.is_being_read() {
+            return Some(Box::new(()));
+        }
+        let pause = Pauses::want(&pages);
+        pauses.until_truncation.take();
+        let is_decided = pin!(pauses.changed.wait_until(|| {
+            pauses.has_lock.get() || pages.is_changing() && pauses.idle_holders.get() > 0
+        }));
+        // Without the token, whoever has the lock may be waiting for a fill.
+        let patience = if self.client.holds_map(vnode.ino()) { PATIENCE } else { STUCK_AFTER };
+        let truncates = pin!(pages.writing.stores.until_held_back());
+        let locked = select(select(is_decided, truncates), self.kernel.fsync(vnode));
+        let cannot_lock = matches!(self.host.timeout(patience, locked).await, Ok(Either::Right(_)));
+        // A truncation here sets the size itself.
+        if !pauses.has_lock.get() && !cannot_lock && !pages.writing.stores.are_held_back() {
+            let lingering = self.host.sleep(PATIENCE).map(|()| drop(pause));
+            pauses.until_truncation.set(Some(self.host.spawn_scoped(lingering)));
+            return None;
+        }
+        Some(Box::new(scopeguard::guard(self.clone(), move |vfs| vfs.regain_token(vnode, mode, pause))))
     }
 
-    /// Ends the pause once the token is back, and the kernel has the true size.
-    pub(super) fn regain_token(self: Rc<Self>, vnode: Vnode, mode: WriteMode, pause: impl Sized + 'static) {
+    /// Keeps the `pause` until this machine has a writer's token, or else the Map token, and its kernel the true size.
+    pub(super) fn regain_token(
+        self: Rc<Self>,
+        vnode: Vnode,
+        mode: Option<WriteMode>,
+        pause: impl Sized + 'static,
+    ) {
         self.host.clone().spawn(async move {
             let caught_up = async {
-                self.client.acquire_write(self.handles.any_writer(vnode)?.handle(), mode).await.ok()?;
+                let handle = self.handles.any_writer(vnode)?.handle();
+                match mode {
+                    Some(mode) => self.client.acquire_write(handle, mode).await.ok()?,
+                    None => self.client.acquire_map(handle).await.ok()?,
+                }
                 self.settle_fully(vnode, self.client.peek(vnode.ino()).await.ok()?).await.ok()
             };
             drop((self.host.timeout(UNFINISHED_TIME_MAX, caught_up).await, pause))
@@ -149,6 +185,8 @@ impl Vfs {
     pub(super) async fn keep_paused(&self, vnode: Vnode) {
         if let Some(pages) = self.pages.of(vnode) {
             let (pauses, _idle) = (&pages.writing.pauses, pages.writing.pauses.idle());
+            pauses.has_lock.set(true);
+            scopeguard::defer!(pauses.has_lock.set(false));
             select(pin!(pauses.changed.wait_until(|| pauses.wanted.get() == 0)), pin!(self.until_lapse()))
                 .await;
         }

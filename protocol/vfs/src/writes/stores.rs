@@ -74,7 +74,7 @@ impl Stores {
         self.mappers.borrow_mut().insert(fh, Mapper::Open);
     }
 
-    pub(super) fn has_mapper(&self) -> bool {
+    pub fn has_mapper(&self) -> bool {
         !self.mappers.borrow().is_empty()
     }
 
@@ -86,7 +86,7 @@ impl Stores {
         self.answered.get()
     }
 
-    pub(super) fn unanswered(&self) -> Vec<Range<u64>> {
+    pub fn unanswered(&self) -> Vec<Range<u64>> {
         self.unanswered.borrow().values().cloned().collect()
     }
 
