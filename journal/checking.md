@@ -1272,3 +1272,21 @@ Whoever gave a verdict here did not write the change.
 | `writes_beyond_a_share.py` | Plain, `old_kernel` and `sendfile` are unchanged, and now `fixed`. `refusable` runs with a full `/var/tmp`, without which nothing is refused. `paused` is new, and with `full_disk` shows what is left of S8. | Not yet judged. |
 | `ring_appends_are_refused.py`, `overtaken_ring_append.py` | They tested the reading of a program's ring, and stay as `open`. `contested_end.py` allows each machine its first collision alone, for AIO too, and checks the log. `overtaken_ring_append.py repeated` demands the same bytes after one repetition. | Not yet judged. |
 | `killed_waiters.py held behind_fsync behind_write` | It was listed as gone, but fails by H12 as the two without `held` do. `held then_the_others` is new. | Not yet judged. |
+
+## The switch
+Whoever gave these verdicts wrote none of the changes, and read each diff.
+
+| Test | Change | Verdict |
+|---|---|---|
+| The switch (8d8d78bb): scripts, scenarios, `lab/check` and the program's tests | Each keeps only its branch for the new mount. | Sound. No limit, seed or workload has changed. The checker loses its excuses for short copies and refused links, and the differential test those for lagging directories, links and trees, which is stricter. |
+| Its list of cases | The two lists are merged. | Sound. Compared by a script, it differs from them in five lines. Four cases go from `race` to `fixed`, which is stricter, and passed again. `new_acl` is deleted: it forbade a lost lock's holder to read, which change 3 allows. |
+| `killed_waiters.py held behind_fsync behind_write` | Listed as `gone`. | **Wrong.** `held` only changes directory. The case fails by H12, as its two siblings do, and must be counted so. |
+| `the_new_client_breaks_no_promise` | Deleted, since `the_first_seeds_break_no_promise` now runs the same seeds. | Sound, but for its assertion that Write tokens were granted. That has been put back. |
+| `@open_bug` on two scenarios | They run, where they were left out. | No looser, but weak. Like `race` it never fails, and it takes any failed assertion for its bug. |
+| `absent_guard.py` | Looks wait for the next node, and three cases strike the keeper. | Stricter, since a look may no longer fail. But `guard_is_killed_during_a_pause` had **lost** its dirty page and its kill after the deadline. Both have been put back, and pass. With that page, which is overtaken, a look may fail (change 2). |
+| `rates.py` | It drops the kernel's pages after each read. | Stricter. The node's own cache of 16 MiB still serves some reads, and more of them in a small cluster. |
+| `common.py` | It unmounts by a system call, leaves a dead node's mount for the next, and counts a node as mounted once it answers. | Sound. None of it judges anything. |
+| `lock_closed_on_a_silent_node.py` | It waits until the node's first thread has stopped, and then 10 ms. | Sound. On a busy host another thread may still answer, which can hide the bug but not feign it. |
+| `packaging/test` | Three crashes in the journal, and no longer a refused save, show that crashes and saves overlapped. A program is held if its look gives nothing for a second. | Sound, since calls now wait. A mapping must show the new bytes where it had to fail, and three checks are new, which is stricter. |
+| The model of the kernel, up to 1147a1ec | `sendfile` uses the pages even with direct I/O. A hole's ends are cleared before its middle. Calls say which they are. The bar waits until the kernel has the size. | Sound. The first two add races, and the last is the keeper's own loop. The model has no direct input into pages, so it says nothing of L13. |
+| Its `appends_that_the_kernel_splits_stay_whole` | The last record of a read may be partial. | **Looser** than change 1 needs, since that record may be another machine's. Accepted, because `lab/check` and `hail` still hold that. |

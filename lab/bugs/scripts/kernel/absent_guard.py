@@ -117,9 +117,9 @@ def keeper(cluster):
     return int((cluster.disk(0) / "data/keeper").read_text().split()[0])
 
 
-def keeper_is_killed_under_systemd(cluster, a, b, fault):
+def keeper_is_killed_under_systemd(cluster, a, b, fault, wait=0, store=None):
     """This script stands in for systemd: it starts a keeper for the node's connection, and another when that is killed."""
-    listener, path = socket.socket(socket.AF_UNIX, socket.SOCK_SEQPACKET), f"{cluster.home}/keeper{fault}"
+    listener, path = socket.socket(socket.AF_UNIX, socket.SOCK_SEQPACKET), f"{cluster.home}/keeper{time.monotonic_ns()}"
     listener.bind(path), listener.listen(), listener.settimeout(10)
     cluster.stop(0), cluster.start(0, env={"LARKFS_KEEPER_SOCKET": path})
     cluster.wait(lambda: cluster.is_mounted(0) and cluster.is_ok())
@@ -129,10 +129,14 @@ def keeper_is_killed_under_systemd(cluster, a, b, fault):
     first = start()
     assert cluster.wait(lambda: keeper(cluster) == first.pid and cluster.is_ok())
     programs = lookers(f"{a}{fault}", f"{b}{fault}")
-    cluster.signal(0, fault), first.kill(), first.wait(), start()
+    storers = [Program(lambda: store(f"{a}{fault}"), id)] if store else []
+    cluster.signal(0, fault), time.sleep(wait), first.kill(), first.wait(), start()
     change(f"{b}{fault}"), [it.go() for it in programs], time.sleep(1)
     cluster.start(0) if fault == signal.SIGKILL else cluster.signal(0, signal.SIGCONT)
-    return verdict(programs)
+    # A store has been overtaken, so its file may fail.
+    outcome = verdict(programs, may_fail=bool(store))
+    [it.go() for it in storers]
+    return outcome
 
 
 def and_the_reserve_too(cluster, a, b, c):
@@ -172,19 +176,12 @@ def a_frozen_guard_stops_no_other_work(cluster, a, b, c):
 
 
 def guard_is_killed_during_a_pause(cluster, a, b, c):
-    """Once before its deadline, and once while it is holding programs for a dirty page."""
-    return keeper_is_killed_under_systemd(cluster, a, b, signal.SIGSTOP)
-
+    """The keeper is killed before its deadline, without and with a dirty page, and once it has taken that page."""
     def store(path):
         map = Map(os.open(path, os.O_RDWR), PAGE)
         map.load(0, 1), time.sleep(0.5), map.store(0, b"s")
-    outcomes = []
-    for wait in 0, 3:
-        programs, storer = lookers(f"{a}{wait}", f"{b}{wait}"), Program(lambda: store(f"{a}{wait}"), id)
-        (guard,) = guards(cluster)
-        cluster.signal(0, signal.SIGSTOP), time.sleep(wait), os.kill(guard, signal.SIGKILL), time.sleep(3)
-        change(f"{b}{wait}"), [it.go() for it in programs], time.sleep(1), cluster.signal(0, signal.SIGCONT)
-        outcomes.append(verdict(programs)), storer.go(), cluster.wait(cluster.is_ok)
+    outcomes = [keeper_is_killed_under_systemd(cluster, f"{a}{turn}", f"{b}{turn}", signal.SIGSTOP, *shape)
+                for turn, shape in enumerate([(0, None), (0, store), (3, store)])]
     return any(shows for shows, _ in outcomes), [seen for _, seen in outcomes]
 
 
