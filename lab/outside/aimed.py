@@ -201,6 +201,10 @@ def calm_readers():
     readers(())
 
 
+def crashed_readers():
+    readers(["kill"])
+
+
 def counts(record, last):
     """Of the increments of one counter that were confirmed, no two read the same value, and none read less than one that had ended."""
     for name, value in last.items():
@@ -369,8 +373,10 @@ def handoffs():
             def publish(draft, nodes=rest):
                 folder = f"{c.dirs[random.choice(nodes)]}/{draft[0]}"
                 random.choice([os.stat, lambda it: os.chmod(it, 0o640), lambda it: os.setxattr(it, "user.a", b"a"), lambda it: Path(it).read_bytes(), *[str] * 4])(f"{folder}/in/draft")
-                answer = outcome(ways[draft[2]], folder)
-                return answer if answer != "ok" else "whole" if Path(folder + names[draft[2]]).read_bytes() == data else "PART"
+                answer, old = outcome(ways[draft[2]], folder), folder + ".out" * (draft[2] == "rename further up") + "/old"
+                if draft[2] != "rename over":  # a free name is never refused, and must not let a part replace a saved file
+                    answer = outcome(os.rename, folder + names[draft[2]], old) if answer == "ok" else f"{answer} FOR A FREE NAME"
+                return answer if answer != "ok" else "whole" if Path(old).read_bytes() == data else "PART"
 
             random.shuffle(drafts)
             answers = each(publish, drafts[:36], 36)
@@ -381,7 +387,7 @@ def handoffs():
                 wrong += [(draft, how, idle, other_fails, is_killed, drafts.index(draft) >= 36, answer)] * (answer not in ("whole", "EIO" if how or other_fails == "all" else ""))
             os.kill(pid, signal.SIGKILL), os.waitpid(pid, 0)
             assert c.wait(lambda: c.is_ok(rest[0])), brief(c.status(rest[0]))
-        check(f"D35 a file that gets a name is whole, {turn} rounds", not wrong, (dict(totals), len(wrong), wrong[:12]))
+        check(f"D35 a file that replaces another is whole, {turn} rounds", not wrong, (dict(totals), len(wrong), wrong[:12]))
 
 
 def reruns(kinds=FAULTS):
