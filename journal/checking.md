@@ -1290,3 +1290,10 @@ Whoever gave these verdicts wrote none of the changes, and read each diff.
 | `packaging/test` | Three crashes in the journal, and no longer a refused save, show that crashes and saves overlapped. A program is held if its look gives nothing for a second. | Sound, since calls now wait. A mapping must show the new bytes where it had to fail, and three checks are new, which is stricter. |
 | The model of the kernel, up to 1147a1ec | `sendfile` uses the pages even with direct I/O. A hole's ends are cleared before its middle. Calls say which they are. The bar waits until the kernel has the size. | Sound. The first two add races, and the last is the keeper's own loop. The model has no direct input into pages, so it says nothing of L13. |
 | Its `appends_that_the_kernel_splits_stay_whole` | The last record of a read may be partial. | **Looser** than change 1 needs, since that record may be another machine's. Accepted, because `lab/check` and `hail` still hold that. |
+
+## The gate's own changes
+| Test | Change | Verdict |
+|---|---|---|
+| `restarts.py` | Its scenarios strike four nodes in turn, where all struck one and waited out its quarantine. | Not yet judged |
+| `aimed.py handoffs` | A move or link to a free name must succeed. The file is then renamed over a saved one, and must be whole or be refused (change 5). | Not yet judged |
+| `aimed.py late_stores` | A live job whose file another machine has written may get an error (change 2). New jobs, whose files are only read elsewhere, may get none. | Not yet judged |

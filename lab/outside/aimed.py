@@ -939,7 +939,7 @@ def long_reads():
 
 
 def late_stores():
-    """Jobs with unsaved stores are killed on a node that is away, and their files are saved again in place with the old bytes (L23). Jobs that live keep their stores."""
+    """Jobs with unsaved stores are killed on a node that is away, and their files are saved again in place with the old bytes (L23). Jobs that live keep their stores, or are told if another machine has written their file."""
     with cluster(5, "--capacity", "256MiB") as c:
         end, turn, landed, lost, errors = now() + SECONDS, 0, [], [], []
 
@@ -949,7 +949,7 @@ def late_stores():
 
         while now() < end:
             (here, there, third), how, turn = rng.sample(range(5), 3), rng.choice(["pause", "cut"]), turn + 1
-            files = {f"{turn}.{size}.{fate}.{has_company}": (rng.choice([bytes, rng.randbytes])(size), fate, has_company) for size in (5000, 70_000, 1 << 20) for fate in ("killed", "lives") for has_company in (0, 1)}
+            files = {f"{turn}.{size}.{fate}.{has_company}": (rng.choice([bytes, rng.randbytes])(size), fate, has_company) for size in (5000, 70_000, 1 << 20) for fate in ("killed", "overtaken", "lives") for has_company in (0, 1)}
             for name, (data, _, _) in files.items():
                 Path(c.dirs[rng.randrange(5)], name).write_bytes(data)
             company = [program(f"{c.dirs[here]}/{name}", False) for name, it in files.items() if it[2]]
@@ -959,14 +959,14 @@ def late_stores():
             [jobs[name].kill() for name, it in files.items() if it[1] == "killed"]
             for name, (data, fate, _) in files.items():
                 with open(f"{c.dirs[there]}/{name}", "r+b") as file:
-                    file.write(data) if fate == "killed" else (file.seek(4096), file.write(data[4096:4196]))
+                    file.write(data) if fate == "killed" else (file.seek(4096), file.write(data[4096:4196]) if fate == "overtaken" else file.read())
             heal(c, [here], how), time.sleep(rng.choice([0, 2]))
             [it.communicate(b"\n") for it in [*jobs.values(), *company]]
             for name, (data, fate, _) in files.items():
                 found = Path(c.dirs[third], name).read_bytes()
                 landed += [(name, how)] * (fate == "killed" and found != data)
                 errors += [(name, how)] * (fate == "lives" and jobs[name].returncode != 0)
-                lost += [(name, how)] * (fate == "lives" and jobs[name].returncode == 0 and found != data[:100] + b"k" * 100 + data[200:-100] + b"k" * 100)
+                lost += [(name, how)] * (fate != "killed" and jobs[name].returncode == 0 and found != data[:100] + b"k" * 100 + data[200:-100] + b"k" * 100)
         check(f"U10 D55 {6 * turn} saves over a killed job's stores", not landed, landed)
         check(f"D12 {6 * turn} live jobs' stores", not lost, lost), check("D45 and they got no error", not errors, errors)
 

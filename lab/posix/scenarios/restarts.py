@@ -1,4 +1,7 @@
-"""Programs outlive their node, and a mount point whose node is down never passes for an empty directory."""
+"""Programs outlive their node, and a mount point whose node is down never passes for an empty directory.
+
+The scenarios strike different nodes, since one that keeps crashing is quarantined for a minute.
+"""
 
 import fcntl
 import os
@@ -31,20 +34,23 @@ def descriptors_mappings_directories_and_locks_outlive_a_crash_of_their_node(a, 
 
 
 @scenario
-def a_listing_goes_on_after_a_crash_though_the_names_that_it_has_given_are_gone(a, b, *_):
+def a_listing_goes_on_after_a_crash_though_the_names_that_it_has_given_are_gone(*dirs):
+    a, b = dirs[0], dirs[2]
     names = [f"{number:03}".ljust(255, "x") for number in range(300)]
     for name in names:
         (a / name).touch()
     with os.scandir(b) as listing:
         seen = [next(listing).name for _ in range(150)]
-        with down(1, by="kill"):
+        with down(2, by="kill"):
             for name in seen:
                 (a / name).unlink()
         equal(seen + [it.name for it in listing], names)
 
 
 @scenario
-def the_first_rename_after_a_crash_leaves_the_directories_on_its_path_alone(a, b, *_):
+def the_first_rename_after_a_crash_leaves_the_directories_on_its_path_alone(*dirs):
+    a, b = dirs[0], dirs[3]
+
     def list_shot():
         while not done.is_set():
             os.listdir(shot)
@@ -53,7 +59,7 @@ def the_first_rename_after_a_crash_leaves_the_directories_on_its_path_alone(a, b
     shot.mkdir(parents=True), (shot / "0").touch()
     with Actor(b) as job:
         for turn in range(3):
-            with down(1, by="kill"):
+            with down(3, by="kill"):
                 job.begins(f"os.rename('{shot}/{turn}', '{shot}/{turn + 1}') or os.getcwd()")
                 listers = [start(list_shot) for _ in range(turn)]
             answer = job.answer()
@@ -62,11 +68,12 @@ def the_first_rename_after_a_crash_leaves_the_directories_on_its_path_alone(a, b
 
 
 @scenario
-def what_changes_while_a_node_is_dead_is_seen_through_its_old_descriptors(a, b, *_):
+def what_changes_while_a_node_is_dead_is_seen_through_its_old_descriptors(*dirs):
+    a, b = dirs[0], dirs[2]
     sh("printf old > f; printf old > replaced", a)
     with Actor(b, "f, kept = os.open('f', O_RDONLY), os.open('replaced', O_RDONLY)") as job:
         job.does("m = Mapping(f, 9)", "m.load(0, 3), os.read(f, 3), os.listdir()")
-        with down(1, by="kill"):
+        with down(2, by="kill"):
             sh("printf newer 1<> f; printf newer > draft; mv draft replaced", a)
             job.begins("m.load(0, 5)")
         equal(job.answer(), b"newer")
@@ -75,11 +82,12 @@ def what_changes_while_a_node_is_dead_is_seen_through_its_old_descriptors(a, b, 
 
 
 @scenario
-def a_crash_fails_only_the_file_whose_writes_it_has_lost(a, b, *_):
+def a_crash_fails_only_the_file_whose_writes_it_has_lost(*dirs):
+    a, b = dirs[0], dirs[4]
     (a / "scene").write_text("saved")
     with Actor(b, "draft, log = (os.open(name, O_WRONLY | O_CREAT) for name in ('draft', 'log'))") as job:
         job.does("os.write(log, b'saved '), os.fsync(log)", "os.write(draft, b'first '), os.write(draft, b'half')")
-        with down(1, by="kill"):
+        with down(4, by="kill"):
             is_lost = (a / "draft").read_text() != "first half"
         if is_lost:
             job.gets("EIO", "os.fsync(draft)", "os.close(draft)", "os.rename('draft', 'scene')")
@@ -88,10 +96,11 @@ def a_crash_fails_only_the_file_whose_writes_it_has_lost(a, b, *_):
 
 
 @scenario
-def a_lock_that_is_taken_while_its_holders_node_is_dead_is_lost(a, b, *_):
+def a_lock_that_is_taken_while_its_holders_node_is_dead_is_lost(*dirs):
+    a, b = dirs[0], dirs[4]
     (a / "data").write_text("old")
     with Actor(b, "fcntl.flock(os.open('lock', O_RDWR | O_CREAT), fcntl.LOCK_EX)") as holder:
-        with down(1, by="kill"), opened(a / "lock") as rival:
+        with down(4, by="kill"), opened(a / "lock") as rival:
             fcntl.flock(rival, fcntl.LOCK_EX)
             save(a / "data", b"new")
         holder.gets("EIO", "Path('data').write_text('late')", "os.unlink('data')")
@@ -130,7 +139,9 @@ for number in range(10**9):
 
 
 @scenario
-def the_mount_point_of_a_node_that_is_down_is_neither_empty_nor_writable(a, b, *_):
+def the_mount_point_of_a_node_that_is_down_is_neither_empty_nor_writable(*dirs):
+    a, b = dirs[0], dirs[2]
+
     def check(when):
         for look in f"os.listdir('{b.parent}')", f"os.stat('{b}')", f"os.mkdir('{b.parent}/{b.name}-{when}')":
             programs.append(program := Actor("/"))
@@ -139,11 +150,11 @@ def the_mount_point_of_a_node_that_is_down_is_neither_empty_nor_writable(a, b, *
                 assert (answer := program.answer()) in ("ENOTCONN", "EIO", "EHOSTDOWN"), f"{when}, {look}: {answer}"
 
     programs = []
-    with down(1, by="stop"):
+    with down(2, by="stop"):
         check("stopped")
-    with down(1, by="cut"):
-        fault("kill-with-keeper", 1), time.sleep(3), check("killed")
-        fault("start", 1), time.sleep(3), check("starting")
+    with down(2, by="cut"):
+        fault("kill-with-keeper", 2), time.sleep(3), check("killed")
+        fault("start", 2), time.sleep(3), check("starting")
     for program in programs:
         program.__exit__()
 
