@@ -1269,9 +1269,9 @@ Whoever gave a verdict here did not write the change.
 | `sim --routine` | New. After its first run on 97 nodes, it waits for the queues of locks to empty for as long as calls keep ending, and then the usual two minutes (turns.md). | Sound. The wait ends once no call ends, and the limit on each call stays. |
 | `users_store_on_a_full_cluster.py` | It opens its temporary directory to its two users, who could not reach the mount. | Sound, and stricter. |
 | `punch_behind_waiting_fills.py punches` (H19) | On the new mount, `with_the_usual_room` replaces it: the same load, without setting `max_background` to 1. With that setting the new mount still hangs. | Accepted. The mount allows 65,535 requests, and has no setting that lowers that. |
-| `writes_beyond_a_share.py` | Plain, `old_kernel` and `sendfile` are unchanged, and now `fixed`. `refusable` runs with a full `/var/tmp`, without which nothing is refused. `paused` is new, and with `full_disk` shows what is left of S8. | Not yet judged. |
-| `ring_appends_are_refused.py`, `overtaken_ring_append.py` | They tested the reading of a program's ring, and stay as `open`. `contested_end.py` allows each machine its first collision alone, for AIO too, and checks the log. `overtaken_ring_append.py repeated` demands the same bytes after one repetition. | Not yet judged. |
-| `killed_waiters.py held behind_fsync behind_write` | It was listed as gone, but fails by H12 as the two without `held` do. `held then_the_others` is new. | Not yet judged. |
+| `writes_beyond_a_share.py` | Plain, `old_kernel` and `sendfile` are unchanged, and now `fixed`. `refusable` runs with a full `/var/tmp`, without which nothing is refused. `paused` is new, and with `full_disk` shows what is left of S8. | Sound, and stricter. |
+| `ring_appends_are_refused.py`, `overtaken_ring_append.py` | They tested the reading of a program's ring, and stay as `open`. `contested_end.py` allows each machine its first collision alone, for AIO too, and checks the log. `overtaken_ring_append.py repeated` demands the same bytes after one repetition. | Accepted under the contract, whose design prescribes this `EAGAIN` and forbids reading a ring. It is **looser**: the error needs no fault, and AIO now gets it too. |
+| `killed_waiters.py held behind_fsync behind_write` | It was listed as gone, but fails by H12 as the two without `held` do. `held then_the_others` is new. | Accepted under the contract, as a wait after a fault. |
 
 ## The switch
 Whoever gave these verdicts wrote none of the changes, and read each diff.
@@ -1294,6 +1294,6 @@ Whoever gave these verdicts wrote none of the changes, and read each diff.
 ## The gate's own changes
 | Test | Change | Verdict |
 |---|---|---|
-| `restarts.py` | Its scenarios strike four nodes in turn, where all struck one and waited out its quarantine. | Not yet judged |
-| `aimed.py handoffs` | A move or link to a free name must succeed. The file is then renamed over a saved one, and must be whole or be refused (change 5). | Not yet judged |
-| `aimed.py late_stores` | A live job whose file another machine has written may get an error (change 2). New jobs, whose files are only read elsewhere, may get none. | Not yet judged |
+| `restarts.py` | Its scenarios strike four nodes in turn, where all struck one and waited out its quarantine. | Sound, by a second person. The faults and assertions are the same, and the scenario with five kills still meets a quarantine. |
+| `aimed.py handoffs` | A move or link to a free name must succeed. The file is then renamed over a saved one, and must be whole or be refused (change 5). | Sound, by a second person. |
+| `aimed.py late_stores` | A live job whose file another machine has written may get an error (change 2). New jobs, whose files are only read elsewhere, may get none. | Sound, by a second person. An overtaken job that exits with 0 must still have its stores. |

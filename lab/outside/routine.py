@@ -26,7 +26,7 @@ from typing import Any
 
 sys.dont_write_bytecode = True
 sys.path += [str(Path(__file__).resolve().parents[1] / it) for it in ("bugs/scripts", "posix/scenarios")]
-from common import Cluster, run, say  # noqa: E402
+from common import Cluster, each, run, say  # noqa: E402
 from mappings import Mapping  # noqa: E402
 
 Record = dict[str, Any]
@@ -38,6 +38,7 @@ SUBJECTS = [(kind, node) for kind in ("scene", "cells", "canvas") for node in US
 STRIP_BYTES, SCENE_STRIPS, LINE_BYTES = 6000, 40, 700
 SHUT_DOWN, WITHOUT_FLUSH = 0x8004587D, 2
 PATIENCE_SECONDS = 120
+EVENTS = ["restart", "service_restart", "crash", "night", "waves", "power", *["death_amid_a_restart"] * 3]
 chance, out, now = random.Random(int(sys.argv[1])), Path(sys.argv[2]).resolve(), time.monotonic
 forks = multiprocessing.get_context("fork")
 is_over = forks.RawValue("b")
@@ -200,6 +201,22 @@ class Operator:
             self.start(nodes)
 
     def restart(self) -> None:
+        """As when a package is installed everywhere at once."""
+        say("restarts", time.strftime("%T", time.gmtime()))
+        answers = each(lambda it: run("larkfs", "restart", it, limit=2 * PATIENCE_SECONDS), self.cluster.mounts)
+        assert not any(status != 0 for status, _ in answers), answers
+
+    def death_amid_a_restart(self) -> None:
+        node = chance.choice(USERS)
+        say("restart of", node)
+        words = "larkfs", "restart", "--out-of-turn", self.cluster.mounts[node]
+        (command := forks.Process(target=run, args=words)).start()
+        time.sleep(chance.random() * 0.6)
+        with self.down([chance.choice([node, STORES[-1]])], signal.SIGKILL):
+            time.sleep(3)
+        command.join()
+
+    def service_restart(self) -> None:
         for node in chance.sample(USERS, len(USERS)):
             with self.down([node], signal.SIGUSR2):
                 pass
@@ -251,10 +268,10 @@ def wrong_looks(calls: dict[str, list[Record]]) -> Iterator[tuple[str, Record]]:
 
 def needless_errors(calls: dict[str, list[Record]]) -> Iterator[tuple[str, Record]]:
     def excuses(fault: Record, call: Record) -> bool:
-        # A crash can fail a file for good. A rival can take a lock during any absence.
-        since = call["began"] if fault["how"] in ("SIGTERM", "SIGUSR2") else call["opened"]
-        may_fail = fault["how"] != "SIGUSR2" or call["call"] == "count"
-        return may_fail and call["node"] in fault["nodes"] and since < fault["ended"] and fault["began"] < call["ended"]
+        # A crash can fail a file for good.
+        since = call["began"] if fault["how"] == "SIGTERM" else call["opened"]
+        may_fail = fault["how"] != "SIGUSR2" and call["node"] in fault["nodes"]
+        return may_fail and since < fault["ended"] and fault["began"] < call["ended"]
 
     for call in itertools.chain(*calls.values()):
         if "error" in call and not any(excuses(fault, call) for fault in calls["fault"]):
@@ -312,7 +329,7 @@ def main(cluster: Any) -> bool:
         programs.append(forks.Process(target=Program(node).live, args=arguments, name=name, daemon=True))
     for program in programs:
         program.start()
-    for event in sys.argv[3:] or chance.sample(["restart", "restart", "crash", "crash", "night", "waves", "power"], 7):
+    for event in sys.argv[3:] or chance.sample(EVENTS, len(EVENTS)):
         time.sleep(2 + chance.random() * 2)
         getattr(operator, event)()
     time.sleep(3)

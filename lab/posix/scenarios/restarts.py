@@ -49,7 +49,7 @@ def a_listing_goes_on_after_a_crash_though_the_names_that_it_has_given_are_gone(
 
 @scenario
 def the_first_rename_after_a_crash_leaves_the_directories_on_its_path_alone(*dirs):
-    a, b = dirs[0], dirs[3]
+    b = dirs[3]
 
     def list_shot():
         while not done.is_set():
@@ -140,7 +140,7 @@ for number in range(10**9):
 
 @scenario
 def the_mount_point_of_a_node_that_is_down_is_neither_empty_nor_writable(*dirs):
-    a, b = dirs[0], dirs[2]
+    b = dirs[2]
 
     def check(when):
         for look in f"os.listdir('{b.parent}')", f"os.stat('{b}')", f"os.mkdir('{b.parent}/{b.name}-{when}')":
