@@ -292,6 +292,18 @@ def and_though_a_rename_into_that_directory_waits_for_the_lookup(a, b, c, *_):
         fault("resume", 2)
 
 
+@root_scenario
+def a_restarted_node_follows_the_moves_that_it_has_missed_and_later_ones(a, _, __, d, *___):
+    make_tree(a, "wip", "done", "wip/early", "wip/late")
+    early, late = (os.open(d / "wip" / name, os.O_PATH) for name in ("early", "late"))
+    path = lambda held: Path(os.readlink(f"/proc/self/fd/{held}"))
+    with down(3, by="kill"):
+        (a / "wip/early").rename(a / "done/first")
+    eventually(lambda: path(early) == d / "done/first")
+    (a / "wip/late").rename(a / "done/second")
+    equal(path(late), d / "done/second")
+
+
 @scenario
 def a_tree_that_is_shuffled_on_all_nodes_looks_the_same_on_each(*dirs):
     choose, parents = random.Random(1).choice, {str(number): None for number in range(8)}

@@ -15,9 +15,11 @@ use crate::ids::Vnode;
 use crate::keeper::Keeper;
 use crate::notes::{Note, Noted, Notes};
 use crate::vfs::Vfs;
+use crate::vnodes::Place;
 
 /// The time that the keeper has for its work.
 pub(crate) const MARGIN: Duration = Duration::from_millis(500);
+const NOTED_NAME_BYTES_MAX: usize = 80;
 
 type NotedVnodes = RefCell<BTreeMap<Vnode, Noted>>;
 
@@ -67,6 +69,14 @@ impl Lapses {
     /// False if there is no room to record it.
     pub fn note_named(&self, vnode: Vnode, is_named: bool) -> bool {
         self.set_noted(&self.named, vnode, is_named.then_some(Note::Named(vnode)))
+    }
+
+    /// It lasts until [`Lapses::note_named`] ends it.
+    pub fn note_directory(&self, vnode: Vnode, place: &Place, used: u64) {
+        let name =
+            Some(place.name.as_bytes()).filter(|it| it.len() <= NOTED_NAME_BYTES_MAX).unwrap_or_default();
+        let note = Note::Directory { vnode, parent: place.dir, name: name.to_vec(), used };
+        self.named.borrow_mut().extend(self.notes.write(&note).map(|noted| (vnode, noted)));
     }
 
     fn set_noted(&self, noted: &NotedVnodes, vnode: Vnode, note: Option<Note>) -> bool {

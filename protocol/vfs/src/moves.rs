@@ -36,6 +36,8 @@ const FIRST_PAUSE: Duration = Duration::from_millis(1);
 const STANDOFF_TIME: Duration = Duration::from_millis(100);
 pub(crate) const STANDOFF_LOOK_INTERVAL: Duration = Duration::from_millis(5);
 const RETRY_WAIT_MAX: Duration = Duration::from_secs(1);
+/// Another `rename` here can keep the locks for as long as a failover takes.
+const FAILED_WALK_WAIT_MAX: Duration = Duration::from_secs(30);
 const PATH_NAMES_MAX: usize = 2048;
 const NAMES_PER_STEP: usize = 1024;
 
@@ -47,8 +49,8 @@ pub(crate) struct Moves {
     awaited: RefCell<Vec<Vnode>>,
     /// The directories that programs here are moving or removing, and since when.
     own: RefCell<Vec<(Ino, Instant)>>,
-    /// The threads whose own lookups may have failed to move one of them.
-    finders: RefCell<BTreeMap<u32, Vnode>>,
+    /// The threads whose own lookups may have failed to move one of them, and into which parent.
+    finders: RefCell<BTreeMap<u32, (Vnode, Vnode)>>,
     ended: Signal,
 }
 
@@ -62,8 +64,8 @@ impl Moves {
     }
 
     /// Returns whether the directory is being followed.
-    pub fn note_finder(&self, dir: Vnode, thread: u32) -> bool {
-        self.finders.borrow_mut().extend(self.is_following(dir).then_some((thread, dir)));
+    pub fn note_finder(&self, dir: Vnode, parent: Vnode, thread: u32) -> bool {
+        self.finders.borrow_mut().extend(self.is_following(dir).then_some((thread, (dir, parent))));
         self.is_following(dir)
     }
 
@@ -117,10 +119,15 @@ impl Vfs {
     /// `rename` never fails so, since it is given doubles, and it may have the very lock that the move needs.
     pub(crate) async fn await_before_retry(&self, origin: Origin) {
         self.await_turn(origin).await;
-        let Some(dir) = self.moves.finders.borrow_mut().remove(&origin.thread) else { return };
+        let Some((dir, parent)) = self.moves.finders.borrow_mut().remove(&origin.thread) else { return };
         if self.kernel.system_call(origin).await != SystemCall::Rename {
-            let followed = self.moves.ended.wait_until(|| !self.moves.is_following(dir));
-            let _or_it_has_a_lock = self.host.timeout(RETRY_WAIT_MAX, followed).await;
+            let followed = || self.moves.ended.wait_until(|| !self.moves.is_following(dir));
+            // A caller whose walk has not failed may have a lock that a later move needs.
+            if self.host.timeout(RETRY_WAIT_MAX, followed()).await.is_err()
+                && self.kernel.parent_of(dir).await != Some(parent)
+            {
+                let _or_it_gets_estale = self.host.timeout(FAILED_WALK_WAIT_MAX, followed()).await;
+            }
         }
     }
 
@@ -131,7 +138,7 @@ impl Vfs {
             && !self.moves.is_following(vnode)
     }
 
-    /// After a move from here into another shard. Its manager announces the next move only to those whom it has shown the
+    /// After a restart, or a move from here into another shard. A manager announces the next move only to those whom it has shown the
     /// directory.
     pub(crate) async fn stay_in_audience(&self, moved: Option<Vnode>, place: &Place) {
         let Some(dir) = moved.filter(|&it| self.is_directory(it)) else { return };
@@ -186,7 +193,7 @@ impl Vfs {
             }
         }
         self.moves.followed.borrow_mut().remove(&dir);
-        self.moves.finders.borrow_mut().retain(|_, it| *it != dir);
+        self.moves.finders.borrow_mut().retain(|_, it| it.0 != dir);
         self.moves.ended.notify();
     }
 
@@ -286,9 +293,30 @@ impl Vfs {
         }
     }
 
+    /// The kernel is not sure to have it at the place that an earlier process has noted.
+    pub(crate) fn inherit_directory(&self, dir: Vnode, place: Option<Place>) {
+        if self.kernel.expire(dir) {
+            self.vnodes.with(dir, |known| known.kind = Some(Kind::Directory));
+            if let Some(place) = place {
+                self.set_place(dir, place.clone());
+                self.vnodes.vacate(&place);
+            }
+        }
+    }
+
     /// Finds the moves that were made while this node had no lease, and the changes of owner.
     pub(crate) async fn find_missed_moves(&self) {
         let look = async |vnode: Vnode| {
+            // This process has yet to look such a directory up.
+            if vnode != Vnode::ROOT
+                && self.is_directory(vnode)
+                && self.vnodes.with(vnode, |it| it.has_other_names)
+            {
+                match self.place_of(vnode.ino()) {
+                    Some(place) => self.stay_in_audience(Some(vnode), &place).await,
+                    None => self.follow(vnode, None),
+                }
+            }
             match self.client.peek(vnode.ino()).await {
                 _ if !self.is_directory(vnode) => {}
                 Ok(attr) => self.follow_if_moved(vnode, &attr),

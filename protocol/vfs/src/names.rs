@@ -39,7 +39,7 @@ impl Vfs {
         let vnode = self.give(origin, &place, &attr, role)?;
         self.show(vnode, &attr);
         self.note_sighting(vnode);
-        if origin.errand.is_none() && self.moves.note_finder(vnode, origin.thread) {
+        if origin.errand.is_none() && self.moves.note_finder(vnode, dir, origin.thread) {
             self.gates.shut(dir..=dir);
         }
         self.last_lookups.note(
@@ -110,7 +110,7 @@ impl Vfs {
         }
         let may_be_elsewhere = earlier.is_some() || self.vnodes.with(vnode, |known| known.has_other_names);
         self.note_replaced(origin, place, Some(vnode));
-        self.vnodes.set_place(vnode, Some(place.clone()));
+        self.set_place(vnode, place.clone());
         self.vnodes.with(vnode, |known| {
             known.names_version = attr.names_version;
             known.has_other_names |= earlier.as_ref().is_some_and(|earlier| earlier != place);
@@ -119,9 +119,6 @@ impl Vfs {
                 known.moved_from = earlier.clone().filter(|it| it != place).map(Box::new);
             }
         });
-        if is_directory {
-            self.lapses.note_named(vnode, true);
-        }
         if role == Role::Double {
             self.dismiss_soon(vnode, place.clone());
         } else if is_directory && may_be_elsewhere && origin.errand.is_none() {
@@ -129,6 +126,13 @@ impl Vfs {
             self.follow(vnode, None);
         }
         Ok(vnode)
+    }
+
+    pub(crate) fn set_place(&self, vnode: Vnode, place: Place) {
+        if self.is_directory(vnode) {
+            self.lapses.note_directory(vnode, &place, self.vnodes.with(vnode, |known| known.used));
+        }
+        self.vnodes.set_place(vnode, Some(place));
     }
 
     /// The kernel drops a name that it is told is false, even if it has meanwhile moved that directory elsewhere.
@@ -317,7 +321,7 @@ impl Vfs {
         } else if to.dir.alias() != 0 {
             self.follow_soon(vnode);
         }
-        self.vnodes.set_place(vnode, Some(to));
+        self.set_place(vnode, to);
         self.vnodes.get(vnode, |it| (it.moved_from, it.moved_by) = (None, it.names_version + 1));
     }
 

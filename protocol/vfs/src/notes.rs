@@ -13,7 +13,7 @@ use crate::types::OpenHandle;
 pub enum Note {
     /// Its attributes may have a timeout.
     Timed(Vnode),
-    /// It is a directory that the kernel has, or a file whose name may have a timeout.
+    /// It is a file whose name may have a timeout.
     Named(Vnode),
     Open(OpenHandle),
     /// The open file is to be swept after all of a lower rank. One with no such note has rank 0.
@@ -35,6 +35,14 @@ pub enum Note {
         bytes: Vec<u8>,
     },
     Client(larkfs_fs::Note),
+    /// Where the kernel has a directory, whose name may have a timeout too. The name is empty if it is too long.
+    Directory {
+        vnode: Vnode,
+        parent: Vnode,
+        name: Vec<u8>,
+        /// It is higher for those that were found later.
+        used: u64,
+    },
 }
 
 impl Note {

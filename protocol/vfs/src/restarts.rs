@@ -4,21 +4,29 @@
 
 use std::collections::BTreeMap;
 
+use larkfs_fs::Name;
+
 use crate::ids::Vnode;
 use crate::notes::{Note, Noted};
 use crate::pages::WHOLE_FILE;
 use crate::types::AccessMode;
 use crate::vfs::Vfs;
+use crate::vnodes::Place;
 
 impl Vfs {
     /// Comes before any request.
     pub(crate) fn inherit(&self, notes: Vec<(Note, Noted)>) {
         let (mut named, mut stored_to, mut of_client) = (Vec::new(), Vec::new(), Vec::new());
-        let mut bookmarks = BTreeMap::new();
+        let (mut bookmarks, mut directories) = (BTreeMap::new(), BTreeMap::new());
         for (note, noted) in notes {
             match note {
                 Note::Timed(vnode) => _ = self.kernel.expire(vnode),
                 Note::Named(vnode) => named.push((vnode, noted)),
+                Note::Directory { vnode, parent, name, used } => {
+                    named.push((vnode, noted));
+                    directories
+                        .insert((used, vnode), Name::new(&name).ok().map(|name| Place { dir: parent, name }));
+                }
                 Note::Slow(..) | Note::Outgrown(_) | Note::Lingering(_) => {}
                 Note::StoredTo { vnode, is_retired } => stored_to.push((vnode, is_retired, noted)),
                 Note::Bookmark { fh, offset, part, bytes } => {
@@ -44,6 +52,7 @@ impl Vfs {
         for (vnode, is_retired, _noted) in stored_to {
             self.pages.of(vnode).inspect(|pages| self.note_stored_to(pages, is_retired));
         }
+        directories.into_iter().for_each(|((_, dir), place)| self.inherit_directory(dir, place));
         self.inherit_bookmarks(bookmarks);
         self.client.inherit(of_client.iter().map(|&(note, _)| note).collect());
         self.revoke_inherited_loans(named.iter().map(|&(vnode, _)| vnode).collect());

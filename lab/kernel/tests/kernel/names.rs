@@ -137,3 +137,23 @@ fn working_directories_follow_moves_that_two_machines_make_at_once() {
     let (seen, true_paths): (Vec<_>, Vec<_>) = seen.take().into_iter().unzip();
     assert_eq!((seen.len(), seen), (10, true_paths));
 }
+
+#[test]
+fn a_walk_to_a_moved_directory_outwaits_a_rename_that_a_dead_machine_holds_up() {
+    let (world, [mover, walker, .., lister]) = cluster();
+    for dir in ["old", "new", "new/shot", "tmp", "out"] {
+        mover.run(async move |it| it.mkdir(dir).await.unwrap());
+    }
+    mover.save("tmp/frame", "pixels");
+    lister.run(async |it| it.list("out").await.unwrap());
+    // A shard announces its first move to everybody.
+    mover.run(async |it| it.rename("new/shot", "old/shot", RenameMode::Replace).await.unwrap());
+    walker.run(async |it| it.stat("old/shot").await.unwrap());
+    world.isolate(&lister.computer);
+    for (station, from, to) in [(&walker, "tmp/frame", "out/frame"), (&mover, "old/shot", "new/shot")] {
+        let it = station.linux.program(0);
+        station.computer.host().spawn(async move { it.rename(from, to, RenameMode::Replace).await.unwrap() });
+        world.run_for(Duration::from_millis(100));
+    }
+    walker.run(async |it| it.stat("new/shot").await.unwrap());
+}
