@@ -62,17 +62,27 @@ def leave_unsaved(writer):
 
 @scenario
 def unsaved_writes_of_an_absent_machine_fail_if_another_has_rewritten_the_file(a, b, c, *_):
-    for by in ABSENCES:
+    def were_all_unsaved(by):
+        """A node saves by itself within half a second, and a busy host can take that long to strike it."""
         sh("for name in w rw m; do rm -f $name; printf 'old scene' > $name; done", a)
         with Actor(b) as writer:
             leave_unsaved(writer)
             with down(1, by=by):
-                for name in "w", "rw", "m":
-                    save(a / name, b"new scene")
-            writer.gets("EIO", "os.fsync(w)", "os.fsync(rw)", "m.sync()")
-        equal({(dir / name).read_bytes() for dir in (a, b, c) for name in ("w", "rw", "m")}, {b"new scene"})
+                for name in calls:
+                    save(a / name, b"-SCENE", 3)
+                saved = {name: (a / name).read_bytes() for name in calls}
+            for name, call in calls.items():
+                writer.begins(call)
+                outcome = saved[name], writer.answer() or None
+                assert outcome in ((b"old-SCENE", "EIO"), (b"lat-SCENE", "EIO"), (b"lat-SCENE", None)), (call, outcome)
+        equal([{name: (dir / name).read_bytes() for name in calls} for dir in (a, b, c)], [saved] * 3)
+        return set(saved.values()) == {b"old-SCENE"}
+
+    calls = {"w": "os.fsync(w)", "rw": "os.fsync(rw)", "m": "m.sync()"}
+    for by in ABSENCES:
+        assert any(were_all_unsaved(by) for _ in range(3)), "the writes were always saved before the fault"
         save(b / "w", b"yet")
-        equal((c / "w").read_bytes(), b"yet scene")
+        equal((c / "w").read_bytes(), b"yet-SCENE")
 
 
 @scenario

@@ -96,6 +96,18 @@ def a_crash_fails_only_the_file_whose_writes_it_has_lost(*dirs):
 
 
 @scenario
+def a_copy_between_saved_files_outlives_a_crash(*dirs):
+    (dirs[0] / "plate").write_text("pixels")
+    with Actor(dirs[0], "plate, copy = os.open('plate', O_RDONLY), os.open('copy', O_RDWR | O_CREAT)") as job:
+        job.does("os.copy_file_range(plate, copy, 2), os.fsync(copy), os.pread(copy, 2, 0)")
+        with down(0, by="kill"):
+            job.begins("os.copy_file_range(plate, copy, 2)")
+        equal(job.answer(), 2)
+        job.does("os.copy_file_range(plate, copy, 2), os.close(copy)")
+    equal((dirs[1] / "copy").read_text(), "pixels")
+
+
+@scenario
 def a_lock_that_is_taken_while_its_holders_node_is_dead_is_lost(*dirs):
     a, b = dirs[0], dirs[4]
     (a / "data").write_text("old")

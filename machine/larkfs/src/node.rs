@@ -120,7 +120,10 @@ pub fn run(options: NodeOptions) -> Result<()> {
                 baton.enter(|parts, host| answers::answer(parts, host, request, replier))
             }
             News::Reload => reload_keys(&options, &network),
-            News::Started(Err(error)) => return Err(error),
+            News::Started(Err(error)) => {
+                mount.withdraw();
+                return Err(error);
+            }
             News::Started(Ok(())) => {
                 if let Err(error) = home::note(&disk) {
                     tracing::warn!(%error, "cannot note this machine's id in the data directory");

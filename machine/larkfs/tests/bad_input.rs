@@ -50,6 +50,10 @@ impl Attempt {
         assert_fails_saying(self.add_arguments(&mut Command::new(LARKFS)), words);
     }
 
+    fn has_left_a_mount(&self) -> bool {
+        fs::read_to_string("/proc/self/mounts").unwrap().contains(self.mount.to_str().unwrap())
+    }
+
     fn fails_harmlessly_saying(&self, words: &str) {
         let before = files(&self.data);
         self.fails_saying(words);
@@ -287,6 +291,7 @@ fn a_copy_on_the_same_machine_is_refused_while_the_real_node_is_off() {
     assert!(String::from_utf8_lossy(&output.stderr).contains("which still has a copy"));
     assert_eq!(output.status.code(), Some(78));
     assert!(files(&attempt.data) == copied, "the data directory was changed");
+    assert!(!attempt.has_left_a_mount());
     real.restart().unwrap();
 }
 
@@ -310,6 +315,7 @@ fn a_clone_on_another_machine_is_refused_while_the_real_node_is_off() {
     assert!(String::from_utf8_lossy(&output.stderr).contains("last used on another machine"));
     assert_eq!(output.status.code(), Some(78));
     assert!(files(&attempt.data) == copied, "the data directory was changed");
+    assert!(!attempt.has_left_a_mount());
     real.restart().unwrap();
 }
 
@@ -384,7 +390,9 @@ fn a_machine_whose_address_changes_under_the_node() {
     }
     let (attempt, mut command) =
         (Attempt { listen: "0.0.0.0:7400".into(), ..Attempt::new() }, Command::new("timeout"));
-    command.args(["180", "unshare", "--net", "sh", "-c", MOVE, "sh", LARKFS]).env("MOUNT", &attempt.mount);
+    command
+        .args(["180", "unshare", "--net", "--mount", "sh", "-c", MOVE, "sh", LARKFS])
+        .env("MOUNT", &attempt.mount);
     assert_fails_saying(attempt.add_arguments(&mut command), "changed from 10.9.0.1 to 10.9.0.2");
 }
 
@@ -402,6 +410,7 @@ fn a_copy_of_a_running_nodes_data_directory_is_refused_for_good() {
     assert!(String::from_utf8_lossy(&output.stderr).contains("has a copy of this data directory"));
     assert_eq!(output.status.code(), Some(78));
     assert!(files(&attempt.data) == copied, "the data directory was changed");
+    assert!(!attempt.has_left_a_mount());
     let unit = include_str!("../../../packaging/larkfs.service");
     assert!(unit.lines().any(|line| line.starts_with("RestartPreventExitStatus=") && line.contains("78")));
     assert!(real.ask("meters").unwrap()["counters"]["council_leases_lost"].is_null());

@@ -1,6 +1,6 @@
 //! Joining a node to the kernel: from taking over or making the mount, to leaving it to the keeper.
 //!
-//! A node never unmounts. So its mount point is never a bare directory, which programs would take for an empty file system.
+//! A node that has served never unmounts. So its mount point is never a bare directory, which programs would take for an empty file system.
 
 use std::cell::{Cell, OnceCell};
 use std::os::fd::OwnedFd;
@@ -56,6 +56,8 @@ struct Mounted {
     connection: Arc<Connection>,
     /// Otherwise the directory has never shown the cluster's files.
     was_member: bool,
+    /// Whether detaching it would leave the directory as this process has found it.
+    is_added: bool,
     /// Until then the node may yet be refused, and must leave its data directory as it is.
     is_served: AtomicBool,
 }
@@ -83,6 +85,7 @@ impl Mount {
         takes_risk: bool,
     ) -> Result<Mount, MountError> {
         let dir = mount_point::resolve(dir, data)?;
+        let is_first = !table::at(&dir)?.any(|it| it.is_larkfs());
         let (connection, link) = match take_over(&dir, data) {
             Some((connection, link)) => (Arc::new(connection), Some(link)),
             None => {
@@ -105,6 +108,7 @@ impl Mount {
             data: data.into(),
             connection,
             was_member: is_member,
+            is_added: is_first || link.is_none() && rustix::process::geteuid().is_root(),
             is_served: false.into(),
         }));
         let mounted = mount.0.clone();
@@ -171,6 +175,18 @@ impl Mount {
         self.0.connection.shared.wants_new_keeper.load(SeqCst) != 0
     }
 
+    /// For a node that has been refused. It takes away a mount that it has made, and with that its keeper.
+    pub fn withdraw(&self) {
+        if self.0.is_added && self.0.was_member {
+            self.remove();
+        }
+    }
+
+    fn remove(&self) {
+        self.expect_no_successor();
+        let _may_be_gone = detach(&self.0.dir);
+    }
+
     /// Once this process has ended, calls fail at once instead of waiting for the next.
     pub fn expect_no_successor(&self) {
         let shared = self.0.connection.shared;
@@ -181,8 +197,7 @@ impl Mount {
 impl Drop for Mount {
     fn drop(&mut self) {
         if !self.0.was_member && !self.0.is_served.load(SeqCst) {
-            self.expect_no_successor();
-            let _may_be_gone = detach(&self.0.dir);
+            self.remove();
         }
     }
 }

@@ -140,7 +140,13 @@ fn working_directories_follow_moves_that_two_machines_make_at_once() {
 
 #[test]
 fn a_walk_to_a_moved_directory_outwaits_a_rename_that_a_dead_machine_holds_up() {
-    let (world, [mover, walker, .., lister]) = cluster();
+    (2..5).for_each(walk_to_a_moved_directory_beside)
+}
+
+/// If that machine manages one of the directories, the move waits too.
+fn walk_to_a_moved_directory_beside(dead: usize) {
+    let (world, stations) = cluster();
+    let [mover, walker, lister] = [0, 1, dead].map(|it| &stations[it]);
     for dir in ["old", "new", "new/shot", "tmp", "out"] {
         mover.run(async move |it| it.mkdir(dir).await.unwrap());
     }
@@ -150,10 +156,11 @@ fn a_walk_to_a_moved_directory_outwaits_a_rename_that_a_dead_machine_holds_up() 
     mover.run(async |it| it.rename("new/shot", "old/shot", RenameMode::Replace).await.unwrap());
     walker.run(async |it| it.stat("old/shot").await.unwrap());
     world.isolate(&lister.computer);
-    for (station, from, to) in [(&walker, "tmp/frame", "out/frame"), (&mover, "old/shot", "new/shot")] {
+    for (station, from, to) in [(walker, "tmp/frame", "out/frame"), (mover, "old/shot", "new/shot")] {
         let it = station.linux.program(0);
         station.computer.host().spawn(async move { it.rename(from, to, RenameMode::Replace).await.unwrap() });
         world.run_for(Duration::from_millis(100));
     }
-    walker.run(async |it| it.stat("new/shot").await.unwrap());
+    let found = walker.run(async |it| it.stat("new/shot").await);
+    assert!(found.is_ok() || found == Err(Refusal::NotFound.into()), "{found:?}");
 }
