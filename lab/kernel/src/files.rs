@@ -272,18 +272,22 @@ impl File {
             let (locked, count) = (inode.pages.lock(index).await, (part.end - part.start) as usize);
             locked.0.put(part.start, &data[len..][..count]);
             locked.0.is_filled.update(|is_filled| is_filled || part == (0..PAGE_BYTES));
-            pages.push(locked.0.clone());
+            pages.push((locked.0.clone(), part));
             len += count;
             if !locked.0.is_filled.get() {
                 _last_locked = Some(locked);
                 break;
             }
         }
-        let piece = data.split_to(len);
+        *data = data.slice(len..);
+        // The request takes its bytes from the pages only when the node reads it.
+        let piece = || {
+            InMemory(Vec::from_iter(pages.iter().map(|(it, part)| it.bytes(part.clone()))).concat().into())
+        };
         let written = thread
-            .ask(async |vfs, origin| vfs.write(origin, inode.vnode, fh, at, InMemory(piece), flags).await)
+            .ask(async |vfs, origin| vfs.write(origin, inode.vnode, fh, at, piece(), flags).await)
             .await;
-        written.inspect_err(|_| pages.iter().for_each(|page| page.is_filled.set(false)))?;
+        written.inspect_err(|_| pages.iter().for_each(|(page, _)| page.is_filled.set(false)))?;
         Ok(len as u64)
     }
 

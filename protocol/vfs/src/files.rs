@@ -188,6 +188,9 @@ impl Vfs {
         {
             Box::pin(self.settle_fully(vnode, *attr)).await?;
         }
+        if flags.access != AccessMode::ReadOnly {
+            pages.writing.cuts.ended().await;
+        }
         self.vnodes.with(vnode, |known| {
             if flags.access != AccessMode::ReadOnly {
                 known.contents = Contents::Unknown;

@@ -12,6 +12,7 @@ use std::rc::Rc;
 use std::time::Duration;
 
 use futures::FutureExt;
+use futures::future::OptionFuture;
 use larkfs_fs::{Attr, Kind};
 use larkfs_host::Signal;
 
@@ -153,7 +154,7 @@ impl Vfs {
         if !is_of_write || *self.kernel_sizes(vnode).end() > attr.size {
             self.await_taking(vnode).await;
         }
-        let mut serving = None;
+        let (mut serving, mut pause) = (None, None);
         let _resizing;
         if let Some(pages) = self.pages.of(vnode) {
             // Readers would take what it clears for contents. The fill goes first, and the size rises afterwards.
@@ -173,12 +174,15 @@ impl Vfs {
                 }
                 // Each append that has aimed at the old size would raise it again.
                 let patience = if pages.is_changing() { PATIENCE } else { STUCK_AFTER };
-                let pause = match self.client.is_open_for_writing(vnode.ino())
-                    && self.client.holds_map(vnode.ino())
+                if self.client.is_open_for_writing(vnode.ino())
+                    && (self.client.holds_map(vnode.ino()) || !pages.is_being_read())
                 {
-                    true => self.host.timeout(patience, self.shared().pause_writes(pages.clone())).await.ok(),
-                    false => None,
-                };
+                    pause = self
+                        .host
+                        .timeout(patience, self.shared().pause_for_resizing(pages.clone()))
+                        .await
+                        .ok();
+                }
                 let sizes = self.kernel_sizes(vnode);
                 // A truncation that waits for its last page has set its size, and that fill may be waiting for this.
                 let may_set_size = |known: &Known| {
@@ -195,7 +199,7 @@ impl Vfs {
                 }
                 let is_current =
                     self.client.holds_map(vnode.ino()) && self.client.size(vnode.ino()) == Some(attr.size);
-                serving = is_current.then(|| pages.keep_serving(PATIENCE)).flatten().map(|it| (it, pause));
+                serving = is_current.then(|| pages.keep_serving(PATIENCE)).flatten();
                 // A page that could be stored to is never filled without the token.
                 let may_need_token = pages.has_been_read() && pages.writing.stores.has_mapper();
                 if serving.is_none() && (pages.is_being_read() || may_need_token) {
@@ -203,7 +207,8 @@ impl Vfs {
                 }
             }
         }
-        let is_settled = self.is_settled(vnode, attr) || self.refresh(errand, vnode, attr, serving).await;
+        let is_settled =
+            self.is_settled(vnode, attr) || self.refresh(errand, vnode, attr, serving, pause).await;
         self.vnodes
             .get(vnode, |known| known.version = known.version.max(if is_settled { attr.version } else { 0 }));
         is_settled
@@ -360,7 +365,8 @@ impl Vfs {
         errand: ErrandId,
         vnode: Vnode,
         attr: &Attr,
-        serving: Option<(Locked, impl Sized + 'static)>,
+        serving: Option<Locked>,
+        pause: impl Sized + 'static,
     ) -> bool {
         if !self.kernel.abilities().runs_errands {
             // Then the program's own answer has to do.
@@ -373,8 +379,9 @@ impl Vfs {
         let sizes = self.kernel_sizes(vnode);
         let refreshed = self.kernel.refresh(errand, vnode).shared();
         if let Some(pages) = self.pages.of(vnode).filter(|_| *sizes.end() > attr.size) {
-            let serving = serving.map(|it| self.host.spawn_scoped(self.shared().serve_for_cut(pages, it)));
-            self.begin_cut(vnode, (errand, attr.size), refreshed.clone().map(|_| drop(serving)));
+            let serving =
+                serving.map(|it| self.host.spawn_scoped(self.shared().serve_for_cut(pages.clone(), it)));
+            self.begin_cut(pages, (errand, attr.size), refreshed.clone().map(|_| drop((serving, pause))));
         }
         if let Some(pages) = self.pages.of(vnode) {
             pages.note_removal();
@@ -396,7 +403,7 @@ impl Vfs {
     }
 
     /// Keeps the token for as long as the cut can lack nothing but a core.
-    async fn serve_for_cut(self: Rc<Self>, pages: Rc<FilePages>, (serving, _pause): (Locked, impl Sized)) {
+    async fn serve_for_cut(self: Rc<Self>, pages: Rc<FilePages>, serving: Locked) {
         let (give_up_at, lapses) = (self.host.now() + STARVATION_TIME_MAX, self.lapses.count());
         while pages.is_kept_serving() && self.lapses.count() == lapses && self.host.now() < give_up_at {
             if !pages.has_unanswered_change() {
@@ -407,17 +414,17 @@ impl Vfs {
         pending().await
     }
 
-    fn begin_cut(&self, vnode: Vnode, cut: (ErrandId, u64), end: impl Future<Output = ()> + 'static) {
+    fn begin_cut(&self, pages: Rc<FilePages>, cut: (ErrandId, u64), end: impl Future<Output = ()> + 'static) {
+        let (vfs, vnode) = (self.shared(), pages.vnode());
         self.settling.cuts.borrow_mut().insert(vnode, cut);
-        let vfs = self.shared();
+        pages.writing.cuts.begin(cut.1);
         self.host.spawn(async move {
             let began = vfs.host.now();
             end.await;
             vfs.settling.cuts.borrow_mut().retain(|_, it| *it != cut);
             vfs.settling.changed.notify();
-            if vfs.host.now() - began >= STUCK_AFTER {
-                vfs.settle_unasked(vnode).await;
-            }
+            let settled = (vfs.host.now() - began >= STUCK_AFTER).then(|| vfs.settle_unasked(vnode));
+            futures::join!(vfs.end_cut(&pages, cut.1), OptionFuture::from(settled));
         });
     }
 

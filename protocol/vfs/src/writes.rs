@@ -9,6 +9,7 @@
 //! | `appends` | Which writes are appends. |
 //! | `closes` | Which writes no `close` may follow. |
 //! | `contests` | Taking turns with another machine at a file's end. |
+//! | `cuts` | Keeping cached writes from the page that a lower size clears. |
 //! | `holes` | Keeping a new hole out of the pages until its caller has cleared them. |
 //! | `pauses` | Taking the inode's lock, so that a token goes between two calls. |
 //! | `shares` | Bounding the memory of writes that wait. |
@@ -19,6 +20,7 @@
 mod appends;
 mod closes;
 mod contests;
+mod cuts;
 mod holes;
 mod originals;
 mod partings;
@@ -42,6 +44,7 @@ use scopeguard::ScopeGuard;
 use self::appends::FormerEnds;
 use self::closes::Closes;
 use self::contests::Contest;
+use self::cuts::Cuts;
 pub use self::holes::AllocateMode;
 use self::holes::Clearing;
 use self::originals::Originals;
@@ -81,6 +84,7 @@ pub(crate) struct Writing {
     pub clearing: Clearing,
     pub closes: Closes,
     contest: Contest,
+    pub cuts: Cuts,
     pub former_ends: FormerEnds,
     /// Of the last write, if its caller may yet drop those pages and then raise the size.
     pub last_aim: RefCell<Range<u64>>,
@@ -127,7 +131,9 @@ impl Vfs {
         let (mut stale, mut _overwriting) = (is_cached.then(|| aim.clone()), None);
         let mut _growing = None;
         let written = async {
+            let vet = is_cached.then(|| pages.writing.cuts.vet(offset));
             let (data, _share) = self.admit(origin.uid, data).await?;
+            vet.map_or(Ok(()), |vet| vet(&data))?;
             self.check_quota_above(vnode, Quotas::OPEN_FILE_GRACE).await?;
             let handle = self.handle_for_change(&pages, fh).await?;
             if is_cached {

@@ -11,7 +11,7 @@ use std::time::Duration;
 use fastrand::Rng;
 use larkfs_fs::Refusal;
 use larkfs_kernel::{File, Program, Settings};
-use larkfs_vfs::{AccessMode, OpenFlags, RenameMode};
+use larkfs_vfs::{AccessMode, Error, OpenFlags, RenameMode};
 use larkfs_world::World;
 
 use crate::cluster::{ARTIST, LEASE_ENDS, Workstation, cluster_with, flags, mode};
@@ -204,6 +204,52 @@ fn readers_of_a_growing_file_see_no_old_byte_and_no_padding() {
 #[test]
 fn readers_amid_appends_and_truncations_see_no_old_byte_and_no_padding() {
     race_on_contents(true);
+}
+
+/// One machine keeps cutting a file, and another keeps writing all of it. No order of those makes a hole.
+fn cut_and_write_over(is_racing: bool) {
+    const BYTES: usize = 9000;
+    for_each_seed(|world, stations, random| {
+        let [cutter, writer, judge, ..] = stations else { unreachable!() };
+        cutter.save("file", [1; BYTES]);
+        let (mapped, host, is_read) = (writer.open("file"), writer.computer.host(), random.usize(..4) > 0);
+        let _reader = writer.computer.spawn(async move {
+            for _ in (0..).take_while(|_| is_read) {
+                let _may_be_past_the_end = mapped.load(0, 1).await;
+                host.sleep(Duration::from_millis(2)).await;
+            }
+        });
+        for _ in 0..10 * CHANGES {
+            let (size, program) = (random.u64(1..4096), cutter.linux.program(0));
+            let cut = cutter.computer.spawn(async move {
+                let file = program.open("file", flags(AccessMode::WriteOnly)).await.unwrap();
+                (file.truncate(size).await.unwrap(), file.close().await.unwrap())
+            });
+            match is_racing {
+                true => world.run_for(Duration::from_micros(10 << random.u32(..14))),
+                false => assert!(world.run_until(CALL_TIME_MAX, || cut.is_ready())),
+            }
+            writer.run(async move |program| {
+                let file = program.open("file", flags(AccessMode::ReadWrite)).await.unwrap();
+                let written = file.write(0, vec![1; BYTES]).await;
+                assert!(written.is_ok() || is_racing && written == Err(Error::Interrupted), "{written:?}");
+                file.close().await.unwrap()
+            });
+            assert!(world.run_until(CALL_TIME_MAX, || cut.is_ready()));
+            let saved = judge.on(&judge.open("file"), async |it| it.read(0, BYTES).await.unwrap());
+            assert!(!saved.contains(&0), "zeroes have been saved");
+        }
+    });
+}
+
+#[test]
+fn a_write_over_the_place_of_another_machines_truncation_keeps_its_bytes() {
+    cut_and_write_over(false);
+}
+
+#[test]
+fn a_write_that_races_with_another_machines_truncation_saves_no_zeroes() {
+    cut_and_write_over(true);
 }
 
 /// A file in a directory. Both are moved and replaced, and either may be closed to the readers.

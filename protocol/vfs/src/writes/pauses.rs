@@ -50,6 +50,10 @@ impl Pauses {
         })
     }
 
+    pub fn is_on(&self) -> bool {
+        self.idle_holders.get() > 0
+    }
+
     pub fn idle(&self) -> impl Drop {
         self.idle_holders.update(|count| count + 1);
         self.is_unfinished.set(false);
@@ -61,10 +65,20 @@ impl Pauses {
 impl Vfs {
     /// The pause lasts until the result is dropped.
     pub(crate) async fn pause_writes(self: Rc<Self>, pages: Rc<FilePages>) -> impl Drop {
+        self.pause(pages, false).await
+    }
+
+    /// The same before the size is changed. The file's first page may be that of a write whose request has yet to arrive.
+    pub(crate) async fn pause_for_resizing(self: Rc<Self>, pages: Rc<FilePages>) -> impl Drop {
+        let is_needed = self.may_have_cached_writer(&pages);
+        self.pause(pages, is_needed).await
+    }
+
+    async fn pause(self: Rc<Self>, pages: Rc<FilePages>, is_needed: bool) -> impl Drop {
         let (pauses, pause) = (&pages.writing.pauses, Pauses::want(&pages));
-        let is_paused = || pauses.idle_holders.get() > 0;
+        let is_paused = || pauses.is_on();
         // The kernel may have a page whose fill has yet to arrive, and which an unfinished call will clear.
-        let may_be_amid_call = pauses.has_had_pieces.get() || pauses.is_unfinished.get();
+        let may_be_amid_call = is_needed || pauses.has_had_pieces.get() || pauses.is_unfinished.get();
         if (pages.may_have(&WHOLE_FILE) || may_be_amid_call || pages.writing.contest.is_on(self.host.now()))
             && !is_paused()
         {
