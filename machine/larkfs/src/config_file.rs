@@ -5,8 +5,11 @@ use std::ffi::OsString;
 use std::path::{Path, PathBuf};
 
 use anyhow::{Context, Result, bail, ensure};
+use clap::error::ErrorKind;
 use clap::parser::ValueSource;
 use clap::{Arg, ArgMatches, Command};
+
+use crate::options::ONE_DISK;
 
 const PACKAGED_FILE: &str = "/etc/larkfs/larkfs.conf";
 
@@ -24,6 +27,12 @@ pub fn arguments(command: Command) -> Result<Vec<OsString>> {
         arguments.extend((!given.contains_id("config")).then(|| format!("--config={PACKAGED_FILE}").into()));
         let flags = flags(&path, invoked, given);
         arguments.extend(flags.with_context(|| format!("cannot use {}", path.display()))?);
+    }
+    let names_data =
+        |word: &&OsString| word.as_encoded_bytes().split(|&it| it == b'=').next() == Some(b"--data");
+    if arguments.iter().filter(names_data).count() > 1 {
+        clap::Error::raw(ErrorKind::ArgumentConflict, format!("`data` is given twice, but {ONE_DISK}\n"))
+            .exit();
     }
     Ok(arguments)
 }

@@ -6,6 +6,7 @@ use std::path::PathBuf;
 use std::time::Duration;
 
 use anyhow::{Context, Result};
+use clap::builder::{PathBufValueParser, TypedValueParser};
 use clap::{ArgGroup, Args};
 use larkfs_host::disk::Disk;
 use larkfs_node::{Config, Entry, Role, Settings};
@@ -16,6 +17,7 @@ use crate::{address, units};
 
 const DEFAULT_CACHE_BYTES_MIN: u64 = 64 << 20;
 const DEFAULT_CACHE_BYTES_MAX: u64 = 1 << 30;
+pub const ONE_DISK: &str = "a node has one data directory: to use several disks, join them with LVM or RAID";
 
 #[derive(Args)]
 #[command(group = ArgGroup::new("entry").required(true))]
@@ -24,7 +26,7 @@ pub struct NodeOptions {
     #[arg(long, env = "LARKFS_CONFIG", value_name = "FILE")]
     pub config: Option<PathBuf>,
     /// Where this node keeps its share of the cluster's data.
-    #[arg(long, env = "LARKFS_DATA", value_name = "DIR")]
+    #[arg(long, env = "LARKFS_DATA", value_name = "DIR", value_parser = PathBufValueParser::new().try_map(refuse_list))]
     pub data: PathBuf,
     /// The address at which other nodes reach this one, by TCP and UDP.
     #[arg(long, env = "LARKFS_LISTEN", value_name = "IP:PORT")]
@@ -134,6 +136,12 @@ impl NodeOptions {
         config.background_rate = self.background_rate.and_then(NonZeroU64::new);
         Ok(config)
     }
+}
+
+/// `/disk1,/disk2` would otherwise be made as one directory, on the system's disk.
+fn refuse_list(path: PathBuf) -> Result<PathBuf, &'static str> {
+    let is_list = [",/", ":/", " /"].iter().any(|joint| path.to_string_lossy().contains(joint));
+    if is_list && !path.exists() { Err(ONE_DISK) } else { Ok(path) }
 }
 
 fn parse_role(text: &str) -> Result<Role, &'static str> {

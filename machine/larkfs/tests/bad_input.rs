@@ -415,3 +415,14 @@ fn a_copy_of_a_running_nodes_data_directory_is_refused_for_good() {
     assert!(unit.lines().any(|line| line.starts_with("RestartPreventExitStatus=") && line.contains("78")));
     assert!(real.ask("meters").unwrap()["counters"]["council_leases_lost"].is_null());
 }
+
+#[test]
+fn a_second_data_directory_is_refused_however_it_is_given() {
+    let mut attempt = Attempt::new();
+    let (second, file) = (attempt.dir.path().join("second"), attempt.dir.path().join("larkfs.conf"));
+    assert_fails_saying(attempt.add_arguments(&mut Command::new(LARKFS)).arg("--data").arg(&second), "LVM");
+    fs::write(&file, format!("data = {}\ndata = {}\n", attempt.data.display(), second.display())).unwrap();
+    assert_fails_saying(Command::new(LARKFS).args(["node", "--config"]).arg(file), "LVM");
+    attempt.data = format!("{},{}", attempt.data.display(), second.display()).into();
+    attempt.fails_saying("LVM");
+}
