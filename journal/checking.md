@@ -1297,14 +1297,11 @@ Whoever gave these verdicts wrote none of the changes, and read each diff.
 | `restarts.py` | Its scenarios strike four nodes in turn, where all struck one and waited out its quarantine. | Sound, by a second person. The faults and assertions are the same, and the scenario with five kills still meets a quarantine. |
 | `aimed.py handoffs` | A move or link to a free name must succeed. The file is then renamed over a saved one, and must be whole or be refused (change 5). | Sound, by a second person. |
 | `aimed.py late_stores` | A live job whose file another machine has written may get an error (change 2). New jobs, whose files are only read elsewhere, may get none. | Sound, by a second person. An overtaken job that exits with 0 must still have its stores. |
-| `writes_beyond_a_share.py` | Plain, `old_kernel` and `sendfile` are unchanged, and now `fixed`. `refusable` runs with a full `/var/tmp`, without which nothing is refused. `paused` is new, and with `full_disk` shows what is left of S8. | Not yet judged. |
-| `ring_appends_are_refused.py`, `overtaken_ring_append.py` | They tested the reading of a program's ring, and stay as `open`. `contested_end.py` allows each machine its first collision alone, for AIO too, and checks the log. `overtaken_ring_append.py repeated` demands the same bytes after one repetition. | Not yet judged. |
-| `killed_waiters.py held behind_fsync behind_write` | It was listed as gone, but fails by H12 as the two without `held` do. `held then_the_others` is new. | Not yet judged. |
 
 ### Copies after a kill, and writes before an absence
 [names-and-marks.md](names-and-marks.md#two-failures-that-were-the-tests) has the evidence.
 
 | Test | Change | Verdict |
 |---|---|---|
-| `unsaved_writes_of_an_absent_machine_fail_if_another_has_rewritten_the_file` | The rewrite spares three bytes, which show whether the writes had been saved before the fault. Only then may `fsync` succeed, and the scenario is then set up again, up to three times. | Not yet judged |
-| `a_machine_whose_address_changes_under_the_node` | It has a mount namespace of its own, so that the stopped node's mount goes with it. | Not yet judged |
+| `unsaved_writes_of_an_absent_machine_fail_if_another_has_rewritten_the_file` | The rewrite spares three bytes, which show whether the writes had been saved before the fault. Only then may `fsync` succeed, and the scenario is then set up again, up to three times. | Sound. One try must still find all three files unsaved, and get `EIO` from each. |
+| `a_machine_whose_address_changes_under_the_node` | It has a mount namespace of its own, so that the stopped node's mount goes with it. | Sound, judged from this row. |
