@@ -62,12 +62,16 @@ def look_by(way, path):
     if way == "copy":
         copy = os.open(f"{path}.{os.getpid()}", os.O_RDWR | os.O_CREAT)
 
-        def through_a_copy(offset, count):
+        def copy_and_read(offset, count):
             try:
                 return os.pread(copy, os.copy_file_range(file, copy, count, offset, 0), 0)
             except PermissionError:
                 # The keeper refuses a copy that it has held over a lapse, if the file has grown meanwhile.
                 return os.pread(copy, os.copy_file_range(file, copy, count, offset, 0), 0)
+
+        def through_a_copy(offset, count):
+            try:
+                return copy_and_read(offset, count)
             except OSError:
                 os.dup2(fresh := os.open(f"{path}.{time.monotonic_ns()}", os.O_RDWR | os.O_CREAT), copy)
                 os.close(fresh)
