@@ -115,6 +115,7 @@ Its code has been deleted. These entries still say much about Linux.
 - [write-tokens.md](write-tokens.md): One machine writes a file at a time, and a late write is refused by the version on which it was made.
 - [holes-and-padding.md](holes-and-padding.md): A call goes on working on the pages after its answer. New holes stay hidden until then.
 - [names-and-marks.md](names-and-marks.md): Moves that wait for each other, listings that outlive their node, and a mark only while a file has pages.
+- [move-turns.md](move-turns.md): Machines take turns at moving directories, so that no two kernels wait for each other.
 - [kernel-caches.md](kernel-caches.md): The kernel keeps pages, names and attributes under tokens. A model of Linux finds the races.
 - [keeper.md](keeper.md): A small process holds the connection, empties the caches of a silent node, and lets it restart under running programs.
 - [new-mount-in-the-simulator.md](new-mount-in-the-simulator.md): The simulator runs either client, and the new mount's rules under the model of Linux.

@@ -12,16 +12,8 @@ Now any `rename` or `rmdir` of a directory counts, and a node gives way at once 
 That uncovered a race which the slowness had hidden. A program that moved a directory twice could get a double, because of its own lookup before the first move, and its `getcwd` was then old for 20 ms.
 The kernel cannot move a directory during a `rename` of it, so a lookup from before a move that the kernel is known to have made belongs to an earlier call.
 
-### What is left of W13
-If two machines each move a directory in which the other works, each `rename` holds the lock that the other's kernel needs. Both are committed by then, so one must return before the other's `getcwd` is right.
-
-| Option | Verdict |
-|---|---|
-| Never give way | This is what the hang above was: both wait 2 s, and one still returns first. |
-| Hold the first program after its locks have gone | Linux sends no request after that point of a `rename`. The old mount held `getcwd` by tracing. |
-| Answer the committed `rename` with `ESTALE`, and hold Linux's retry | The retry must then be told false names. If anybody has looked the new name up meanwhile, the kernel takes the directory for its own victim, and marks it dead. Not built. |
-| One turn for the whole cluster, taken before any kernel lock | Every move of a directory would wait for any dead mover, for a window of a millisecond or two. Not built. |
-| **Give way after 100 ms** | Kept. The old mount does the same, and `/proc/PID/cwd` is old there for the same moment. |
+Two machines that each moved a directory in which the other worked still waited for each other, and one gave way after 100 ms with an old `getcwd`. They now [take turns](move-turns.md),
+and the rule about a directory that has been moved on has gone.
 
 ### A move that nobody announced
 The differential test's seed 142203 gave an old `getcwd` with no fault and no race, in one replay of four. A node had moved its directory into another shard, whose manager had never shown it that directory, and so did not tell it of the next move.
@@ -30,14 +22,47 @@ The mover now looks the new name up before it returns. My first test of this pas
 ### W41
 Every true answer to a lookup of a moved directory's old name detaches what is mounted below it. The node could say that the directory is still there, and fail the walk's next request with `ESTALE`.
 But a `LOOKUP` does not say whether the kernel is checking a name that it has, or asking for one that it lacks, and in the second case that answer moves the directory back. This was reasoned, and not built.
+The same drop gives `getcwd` its `ENOENT` for about 20 ms, which is most of what is left of W13.
+
+### Moves after a restart
+While tracing an `ESTALE`, I found that a restarted node followed no move at all until somebody walked to the directory. Its table was empty, so it looked for no missed move, and no manager announced a later one to it. `getcwd` stayed old for good.
+The keeper's note of a directory now has its parent and name. The next process fills its table from those, and looks up the 4,096 latest, as after any lapse. A name of over 80 bytes is left out, and is found by listing.
 
 ## The first `rename` after a restart
 The stress gave `ESTALE` from a plain `rename` in about one round of five, just after that node had restarted. I first suspected that doubles had used up a file's aliases, but 480 renames with no restart gave no error.
 A restarted node does not know where the kernel has its directories, so it took each one on a `rename`'s path for moved, and gave a double. The kernel then dropped the true one, and `getcwd` there gave `ENOENT`, which a scenario now shows.
-That the `ESTALE` has the same cause is inferred. Such a directory is now followed first, which mostly just confirms its place.
+That the `ESTALE` has the same cause is inferred. The kernel is now asked where it has such a directory.
 
 In 41 further rounds that error came only once, from a directory's own move after a restart. By the source, a restarted node could give out the number of a double that the kernel still had under another parent,
 and the kernel cannot move that inside a `rename`. Such numbers are now passed over. No test shows this, so it is not known to be the cause.
+
+## Three more causes of `ESTALE`
+Linux repeats a call once after `ESTALE`, so a program sees it only if the cause lasts. Each of these was forced in the model of Linux before it was cured.
+
+| Seen in | Cause | Forced | Cure |
+|---|---|---|---|
+| Stress seed 14223023: twenty in a row, with no fault | A double stays in the kernel until its name is looked up again. If another machine moves the file on, nobody does. So each visit of the file to a machine used up one of its 63 aliases. | Always, at the 254th `rename` | An errand looks the double's name up 20 ms later, and is told that it is absent. |
+| Stress seed 14222002, after a restart | The table says where a lookup has *found* a directory, and the kernel may then have failed to move it. A `rename` believed the table, and its own locks made both tries fail. | 23 seeds of 40, and then none | While the place is in doubt, the kernel is asked for the directory's `..`. That takes no lock, and replaced a wait of up to a second. |
+| `churn.py` seed 152002, after exactly 1 s | A walk that had failed to move a directory waited only a second for the errand. Another `rename` had the kernel's lock for a whole failover. | Always | If `..` shows that the walk did fail, it has no lock, and waits for up to 30 s. |
+
+My earlier test of the first cause, with 480 renames, had cleared it wrongly. Only a change of machine loses an alias. The stress changes machine in one step of fifteen, and the round that failed was the one with the most steps.
+
+## Two failures that were the tests'
+**An `fsync` succeeded where another machine had rewritten the file.** The rewrite covered the late bytes, so the scenario could not tell a loss from a write that had been saved in time. With a rewrite that spares some of them:
+
+| From the writes to the pause | Saved before the rewrite | `fsync` |
+|---|---|---|
+| At once | No | `EIO` |
+| 0.5, 1, 1.3, 2 and 3 s | Yes | Succeeds |
+
+Stores were never saved, and `msync` always gave `EIO`. So half a second's delay on that overloaded host explains it.
+
+**One `EIO` from a copy after a restart (seed 14224006).** That node's log names three files with lost writes, which fits the three targets of one copier. The stress allows each one failure, and then replaces it.
+My first guess was that a copy of no bytes had used that allowance up, but such a copy fails too. The stress did not replace a target that failed in its second try, after the bar's `EPERM`, so one loss could count twice.
+That is mended. It is the only explanation that I found, and a minute of kills with that seed did not show it again. A new scenario holds that a copy between saved files outlives a crash.
+
+## A node that is refused
+A node mounts before it joins, so that nobody sees a bare directory meanwhile. One that the cluster then refused, as it does a clone, left a dead mount and its keeper. It now leaves the mount point as it has found it, like a node that fails any earlier check.
 
 ## A listing outlives its node
 An offset stands for a name, in a table that died with the process, so the next `readdir` gave `EINVAL`.
