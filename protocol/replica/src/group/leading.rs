@@ -28,6 +28,8 @@ const DOUBTED_BEATS: u32 = 5;
 const SLOW_BEATS: u32 = 30;
 /// One that has answered those probes is waited for as long as the node has patience, and probed this much less often.
 const BEATS_PER_LATE_PROBE: u32 = 6;
+/// A group that has committed nothing for this many waits for a voter that is not merely slow.
+const STUCK_BEATS: u32 = 100;
 /// A follower that lacks an entry for this long after its commit no longer counts as a copy.
 const BEHIND_TIME_MAX: Duration = Duration::from_secs(3);
 const IN_USE_AFTER_PROPOSAL: Duration = Duration::from_secs(5);
@@ -44,6 +46,8 @@ pub struct Leading {
     next_beat: Option<Instant>,
     /// The commit index at the last beat.
     beat_commit: u64,
+    /// For how many beats that has stood still, with entries waiting.
+    beats_without_commit: u32,
 }
 
 #[derive(Default)]
@@ -95,6 +99,7 @@ impl Replica {
             in_use_until: now,
             next_beat: None,
             beat_commit: 0,
+            beats_without_commit: 0,
         });
         self.election.win(now);
         self.node.agenda.wake(self.group);
@@ -330,8 +335,10 @@ impl Replica {
         let (commit, last) = (self.raft.raft_log.committed, self.last().index);
         let is_stalled = !self.has_answered_majority(1);
         let Some(leading) = &mut self.leading else { return };
-        let is_stalled =
-            is_stalled || std::mem::replace(&mut leading.beat_commit, commit) == commit && commit < last;
+        let stands_still = std::mem::replace(&mut leading.beat_commit, commit) == commit && commit < last;
+        leading.beats_without_commit =
+            if stands_still { leading.beats_without_commit.saturating_add(1) } else { 0 };
+        let is_stalled = is_stalled || stands_still;
         leading
             .followers
             .values_mut()
@@ -374,15 +381,16 @@ impl Replica {
         }
     }
 
-    /// Whether the voters that are up, and that can follow the log, are no majority.
+    /// Whether the voters that are up, and that can follow the log, are no majority. One whose disk hangs may pass for such
+    /// a voter, so it is enough that nothing is committed.
     fn needs_snapshot_to_commit(&self) -> bool {
-        let log = self.log.borrow();
+        let (Some(leading), log) = (&self.leading, self.log.borrow()) else { return false };
         let can_follow = |voter| {
             voter == self.node.me || self.node.is_live(voter) && self.matched(voter) >= log.head.base.index
         };
         // At first, nobody has said what it has.
-        self.leading.as_ref().is_some_and(|leading| self.now() - leading.since >= BEAT * SILENT_BEATS)
-            && !log.head.members.has_majority(can_follow)
+        self.now() - leading.since >= BEAT * SILENT_BEATS && !log.head.members.has_majority(can_follow)
+            || leading.beats_without_commit >= STUCK_BEATS
     }
 
     /// Returns false if one is under way, or has only just ended.

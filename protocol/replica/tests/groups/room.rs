@@ -7,7 +7,7 @@ use larkfs_base::MIB;
 use larkfs_host::disk::MetadataRoom;
 use larkfs_replica::Batch;
 
-use crate::cluster::{Cluster, SHARD, batch, ms};
+use crate::cluster::{Cluster, SHARD, batch, for_seeds, ms};
 
 const ROWS: u16 = 8000;
 const LAGGARD: usize = 2;
@@ -125,4 +125,61 @@ fn a_replica_that_its_group_cannot_commit_without_takes_a_snapshot_beyond_its_ca
         cluster.write(SHARD, batch("later", "2"));
         assert!(cluster.count(LAGGARD, "replica_snapshots_installed") > 0);
     }
+}
+
+/// The laggards lack room, and the group comes to need them because other voters fail in one way or another.
+#[test]
+fn a_group_commits_again_however_it_came_to_need_replicas_that_have_no_room() {
+    for_seeds(3, |seed| {
+        let mut random = fastrand::Rng::with_seed(seed);
+        let voters = [3, 4, 5][random.usize(..3)];
+        let mut cluster = Cluster::with_shard(voters, voters);
+        let spare = (voters - 1) / 2;
+        let laggards = voters - random.usize(1..=spare)..voters;
+        write_rows(&cluster, ROWS, 1);
+        laggards.clone().for_each(|node| cluster.computers[node].lose_power());
+        let rows = [ROWS, 3 * ROWS][random.usize(..2)];
+        write_rows(&cluster, rows, 2);
+        for node in laggards.clone() {
+            let capacity_bytes = cluster.computers[node].disk().used_bytes() + SPARE_BYTES;
+            cluster.restart(node);
+            cluster.on(node, move |replicas| {
+                replicas.share_disk(move |bytes| MetadataRoom {
+                    in_capacity_bytes: capacity_bytes.saturating_sub(bytes),
+                    ..Default::default()
+                })
+            });
+        }
+        let mut sound = Vec::from_iter(0..laggards.start);
+        random.shuffle(&mut sound);
+        for &node in &sound[..spare] {
+            // A laggard that has room for one table soon leaves the group to drop its old one, and then has no vote.
+            cluster.world.run_for(ms([0, 50, 400, 5000][random.usize(..4)] * u64::from(rows > ROWS)));
+            let (computer, how) = (&cluster.computers[node], random.usize(..5));
+            println!("seed {seed}: {voters} voters, {laggards:?} lag, and {node} fails in way {how}");
+            match how {
+                0 => computer.lose_power(),
+                1 => computer.pause(),
+                2 => cluster.world.isolate(computer),
+                3 => {
+                    computer.set_disk_latency(ms(3_600_000));
+                    // As a node does once its test of itself has failed.
+                    cluster.on(node, |replicas| replicas.set_sick(true));
+                    cluster.on(node, |replicas| replicas.resign(SHARD));
+                }
+                _ => computer.disk().set_capacity(0),
+            }
+            cluster.declare(node, how > 2 || random.bool());
+        }
+        // More than a full disk's log has in hand.
+        let (mut written, deadline) = (0, cluster.world.now() + ms(120_000));
+        while written < 20 {
+            assert!(cluster.world.now() < deadline, "the group commits nothing");
+            cluster.world.run_for(ms(200));
+            if let Some((node, leader)) = cluster.leader(SHARD) {
+                let write = async move { leader.propose(batch("later", [3; 100_000])).await.is_ok() };
+                written += usize::from(cluster.computers[node].run_within(ms(5000), write) == Some(true));
+            }
+        }
+    });
 }
