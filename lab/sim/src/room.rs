@@ -14,8 +14,10 @@ pub(crate) fn fill_percent(studio: &Studio) -> u64 {
         _ => None,
     });
     let newest = views.clone().map(|view| view.map()).max_by_key(|map| map.version).unwrap_or_default();
-    let reports: Vec<_> = views.filter(|view| newest.is_up(view.me())).map(|view| view.report()).collect();
-    let all: Space = reports.iter().map(|report| report.space).sum();
+    let up = views.filter(|view| newest.is_up(view.me()));
+    let reports: Vec<_> = up.clone().map(|view| view.report()).collect();
+    let all: Space =
+        up.map(|view| view.report().space.counted_for(newest.members[&view.me()].standing)).sum();
     // Scheduled history is no more an excuse than garbage is.
     let garbage_bytes: u64 = reports.iter().map(|it| it.garbage.bytes + it.history.scheduled_bytes).sum();
     let is_filled = |station: &&Station| station.filled_until.is_some_and(|until| studio.world.now() < until);

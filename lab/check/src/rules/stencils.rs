@@ -4,6 +4,7 @@
 use std::collections::BTreeMap;
 
 use super::ledgers::is_guarded;
+use super::writes::split_point;
 use super::{Promise, Report};
 use crate::content::{self, CELL_BYTES, Mark};
 use crate::history::{Edit, Gaze};
@@ -13,6 +14,8 @@ use crate::{Call, Event, Fault, History, Reply};
 struct Life<'a> {
     /// Each is atomic. Version `n` of the file is what the first `n` make.
     edits: Vec<(&'a Event, Edit)>,
+    /// Linux may split a write at the end of its first page. Such a write is two edits, and this says where the first ends.
+    first_pieces: BTreeMap<usize, u64>,
     looks: Vec<(&'a Event, Gaze, &'a Reply)>,
     is_removed: bool,
 }
@@ -45,12 +48,13 @@ impl Contents {
         self.bytes.resize(self.size().max(size) as usize, 0);
     }
 
-    fn apply(&mut self, edit: Edit) {
+    fn apply(&mut self, edit: Edit, split_at: Option<u64>) {
         let bytes = |cells| cells * CELL_BYTES;
         match edit {
             Edit::Write { cell, mark } => {
-                self.grow(bytes(cell) + mark.bytes());
-                self.put(bytes(cell), &mark.fill(cell));
+                let end = split_at.unwrap_or(bytes(cell) + mark.bytes());
+                self.grow(end);
+                self.put(bytes(cell), &mark.fill(cell)[..(end - bytes(cell)) as usize]);
             }
             Edit::Punch { cell, cells, grow } => {
                 self.grow(if grow { bytes(cell + cells) } else { 0 });
@@ -94,10 +98,11 @@ pub(super) fn check(history: &History, report: &mut Report) {
     for event in &history.events {
         match (&event.call, &event.reply) {
             (&Call::Edit { id, edit: Edit::Speckle { cell, count, mark } }, _) => {
-                let writes = Edit::specks(cell, count).map(|cell| (event, Edit::Write { cell, mark }));
-                lives.entry(id).or_default().edits.extend(writes);
+                let life = lives.entry(id).or_default();
+                Edit::specks(cell, count)
+                    .for_each(|cell| life.add(history, event, Edit::Write { cell, mark }));
             }
-            (&Call::Edit { id, edit }, _) => lives.entry(id).or_default().edits.push((event, edit)),
+            (&Call::Edit { id, edit }, _) => lives.entry(id).or_default().add(history, event, edit),
             (&Call::Look { id, gaze }, Some(reply)) if event.fault().is_none() => {
                 lives.entry(id).or_default().looks.push((event, gaze, reply));
             }
@@ -113,7 +118,17 @@ pub(super) fn check(history: &History, report: &mut Report) {
     lives.values().for_each(|life| life.check(history, report));
 }
 
-impl Life<'_> {
+impl<'a> Life<'a> {
+    fn add(&mut self, history: &History, event: &'a Event, edit: Edit) {
+        if let Edit::Write { cell, mark } = edit
+            && let Some(byte) = split_point(history, cell, mark)
+        {
+            self.first_pieces.insert(self.edits.len(), byte);
+            self.edits.push((event, edit));
+        }
+        self.edits.push((event, edit));
+    }
+
     /// The oldest version that `look` may show on account of saves and its own node's edits, and the newest.
     fn bounds(&self, look: &Event) -> (usize, usize) {
         let saves = |&(event, edit): &(&Event, Edit)| event.is_done() && !matches!(edit, Edit::Write { .. });
@@ -135,7 +150,9 @@ impl Life<'_> {
                     found[index].push(version);
                 }
             }
-            self.edits.get(version).into_iter().for_each(|&(_, edit)| contents.apply(edit));
+            if let Some(&(_, edit)) = self.edits.get(version) {
+                contents.apply(edit, self.first_pieces.get(&version).copied());
+            }
         }
         found
     }

@@ -444,6 +444,28 @@ fn a_hole_that_is_stale_half_made_or_full_of_old_bytes_is_caught() {
 }
 
 #[test]
+fn a_sparse_file_shows_part_of_a_write_only_up_to_its_first_page_and_until_it_is_saved() {
+    let is_clean = |size, is_saved: bool, buffered_reads| {
+        let steps = [edit(Edit::Write { cell: 1, mark: Mark(1 << 32 | 400) })].into_iter();
+        let steps = steps
+            .chain(is_saved.then(|| edit(Edit::Save)))
+            .chain([look(Gaze::Size, Reply::Size(size)), (0, Call::Audit, DONE)]);
+        let events = steps.zip(1..).map(|((node, call, reply), turn)| Event {
+            node,
+            call,
+            began: turn * 10,
+            ended: turn * 10 + 5,
+            reply,
+        });
+        check(&History { events: events.collect(), buffered_reads, ..History::default() })
+            .violations
+            .is_empty()
+    };
+    assert!(is_clean(4096, false, true));
+    assert!(!is_clean(8192, false, true) && !is_clean(4096, true, true) && !is_clean(4096, false, false));
+}
+
+#[test]
 fn a_seek_that_takes_data_for_a_hole_is_caught() {
     let seek = |for_data, found| {
         let seek = look(Gaze::Seek { from: 0, for_data }, Reply::Offset(found));

@@ -9,6 +9,13 @@ use crate::{Call, Event, History, OutageKind, Reply};
 
 const PAGE_BYTES: u64 = 4096;
 
+/// Where Linux may split a write that begins inside a page.
+pub(super) fn split_point(history: &History, cell: u64, mark: Mark) -> Option<u64> {
+    let bytes = cell * CELL_BYTES..(cell + mark.cells()) * CELL_BYTES;
+    Some(bytes.start.next_multiple_of(PAGE_BYTES))
+        .filter(|byte| history.buffered_reads && (bytes.start + 1..bytes.end).contains(byte))
+}
+
 pub(super) struct Write<'a> {
     pub event: &'a Event,
     pub session: Session,
@@ -63,12 +70,8 @@ impl<'a> Writes<'a> {
         for event in &history.events {
             match event.call {
                 Call::Write { file, session, cell, mark } => {
-                    let bytes = cell * CELL_BYTES..(cell + mark.cells()) * CELL_BYTES;
-                    let split_at = Some(bytes.start.next_multiple_of(PAGE_BYTES)).filter(|byte| {
-                        history.buffered_reads
-                            && matches!(file, Shared::Ledger(_))
-                            && (bytes.start + 1..bytes.end).contains(byte)
-                    });
+                    let split_at =
+                        split_point(history, cell, mark).filter(|_| matches!(file, Shared::Ledger(_)));
                     // A write that is refused space takes nothing. If only its second piece is, it is short.
                     if event.found_no_room() && split_at.is_none() {
                         continue;
