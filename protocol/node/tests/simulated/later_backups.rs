@@ -341,3 +341,70 @@ fn copies_that_lack_nothing_vote_again_so_three_directories_can_be_moved_at_once
     studio.run_for(seconds(10.0));
     studio.wait_until_ok(0, seconds(60.0));
 }
+
+/// Any of Tuesday's disks turn up, in any order and amid power cuts. The recovery guide then keeps either history whole.
+#[test]
+fn the_guide_keeps_either_history_after_any_later_disks_have_turned_up() {
+    let seeds = std::env::var("LARKFS_SEEDS").unwrap_or("6..10".into());
+    let (from, to) = seeds.split_once("..").unwrap();
+    let fails = |&seed: &u64| std::panic::catch_unwind(|| mix_and_part_two_histories(seed)).is_err();
+    assert_eq!(Vec::from_iter((from.parse().unwrap()..to.parse().unwrap()).filter(fails)), [0; 0]);
+}
+
+fn mix_and_part_two_histories(seed: u64) {
+    let nodes = [3, 4, 5, 7][seed as usize / 2 % 4];
+    let mut project = Project::save(seed, nodes, &SIZES);
+    let mut random = project.studio.world.random();
+    let kind = random.usize(..3);
+    let copy = [back_up, back_up_at_once, snapshot_at_once][kind];
+    let monday = copy(&project.studio);
+    let mut tuesdays_files = project.files.clone();
+    for number in 0..[3, 200][random.usize(..2)] {
+        project.write(number % nodes, &format!("tuesday {number}"), if number < 3 { MIB } else { 100 });
+        tuesdays_files.push((format!("tuesday {number}"), if number < 3 { MIB } else { 100 }));
+    }
+    // The schedule of snapshots changes the map within a minute. A later disk with the same map gives its own history up.
+    let has_same_map = seed / 8 % 2 == 1;
+    project.studio.run_for(seconds(if has_same_map { 1.0 } else { 70.0 }));
+    let tuesday = copy(&project.studio);
+    restore_and_work_on(&mut project, &monday);
+    project.studio.run_for(seconds([1.0, 200.0][random.usize(..2)]));
+
+    let (studio, keeps_monday) = (&project.studio, has_same_map || seed.is_multiple_of(2));
+    let mut later = Vec::from_iter(0..nodes);
+    random.shuffle(&mut later);
+    later.truncate(random.usize(1..nodes));
+    println!("seed {seed}: copies of kind {kind} go to {later:?} of {nodes}");
+    let fridays = Vec::from_iter(later.iter().map(|&index| {
+        studio.lose_power(index);
+        let friday = studio.computers[index].disk().copy();
+        studio.computers[index].disk().restore(&tuesday[index]);
+        start(studio, index);
+        for _ in 0..random.usize(..3) {
+            supervise(studio, [0.1, 0.5, 3.0, 20.0][random.usize(..4)]);
+            let victim = random.usize(..nodes);
+            studio.lose_power(victim);
+            start(studio, victim);
+        }
+        friday
+    }));
+    supervise(studio, 30.0);
+
+    (0..nodes).for_each(|index| studio.kill(index));
+    if keeps_monday {
+        later.iter().zip(&fridays).for_each(|(&index, it)| studio.computers[index].disk().restore(it));
+    } else {
+        let others = (0..nodes).filter(|index| !later.contains(index));
+        others.for_each(|index| studio.computers[index].disk().restore(&tuesday[index]));
+    }
+    (0..nodes).for_each(|index| start(studio, index));
+    supervise(studio, 60.0);
+    if studio.running().count() < nodes {
+        println!("seed {seed}: the council is founded anew");
+        accept_loss(&project, 0, &[]);
+    }
+    if !keeps_monday {
+        project.files = tuesdays_files;
+    }
+    assert_eq!(assert_recovered(&mut project), [].into());
+}
