@@ -16,7 +16,7 @@ pub const ARTIST: u32 = 1000;
 pub struct Workstation {
     pub computer: Computer,
     pub linux: Rc<Linux>,
-    node: Node,
+    pub node: Node,
 }
 
 /// Five workstations with Linux 5.14, whose threads are never preempted.

@@ -4,6 +4,7 @@ mod caching;
 mod cluster;
 mod loads;
 mod names;
+mod quotas;
 mod races;
 mod settling;
 mod writes;

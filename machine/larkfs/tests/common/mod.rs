@@ -16,9 +16,13 @@ struct Site(TempDir);
 
 impl TestCluster {
     pub fn up(nodes: usize, node_args: &[&str]) -> TestCluster {
+        TestCluster::with_capacity(nodes, "1GiB", node_args)
+    }
+
+    pub fn with_capacity(nodes: usize, capacity: &str, node_args: &[&str]) -> TestCluster {
         let node_args = node_args.iter().map(ToString::to_string).collect();
         let dir = Site(TempDir::new().unwrap());
-        let (capacity, cache) = (Some("1GiB".into()), Some("16MiB".into()));
+        let (capacity, cache) = (Some(capacity.into()), Some("16MiB".into()));
         let binary = Some(LARKFS.into());
         let options = Options { nodes, capacity, cache, node_args, binary, ..Options::default() };
         TestCluster { cluster: Cluster::up(dir.0.path(), &options).unwrap(), _dir: dir }

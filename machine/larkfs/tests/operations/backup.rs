@@ -5,6 +5,7 @@ use std::path::{Path, PathBuf};
 
 use tempfile::TempDir;
 
+use crate::dashboard::{ANY_PORT, metric};
 use crate::history::{SHOW, listing, shell};
 use crate::*;
 
@@ -43,12 +44,14 @@ fn each_generation_equals_its_snapshot_and_shares_what_is_unchanged() {
             kept.iter().for_each(|(dir, wanted)| assert_eq!(listing(dir), *wanted, "after {change}"));
         }
         assert!(generations[5].0.join("show/sparse").metadata().unwrap().blocks() < 100);
+        let file = |generation: usize, path| generations[generation].0.join(path).metadata().unwrap().ino();
+        assert_eq!([file(5, "linked"), file(4, "linked")], [file(5, "show/shot2/notes"); 2]);
     });
 }
 
 #[test]
 fn an_interrupted_backup_resumes_and_damage_is_found_and_mended() {
-    with_cluster(3, &[], |cluster| {
+    with_cluster(3, &ANY_PORT, |cluster| {
         let (here, dest) = (&cluster.mounts()[0], TempDir::new().unwrap());
         let latest = dest.path().join("latest");
         shell(here, "mkdir frames; larkfs scratch frames; echo frame > frames/1; echo first > first");
@@ -68,6 +71,7 @@ fn an_interrupted_backup_resumes_and_damage_is_found_and_mended() {
         );
         assert_eq!(listing(&latest.join("show")), listing(&here.join("show")));
         assert!(report(&["status"], here)["history"]["backup_age_seconds"].is_u64());
+        eventually("the age as a metric", || metric(cluster, "larkfs_cluster_backup_age_seconds").is_some());
 
         shell(&latest, "cp -p first kept; echo wrong > first; touch -r kept first; chmod 777 show/pipe");
         let done = back_up(dest.path(), here);

@@ -9,11 +9,17 @@ use crate::browser::{Browser, http};
 use crate::commands::under_load;
 use crate::*;
 
-const ANY_PORT: [&str; 2] = ["--http", "127.0.0.1:0"];
+pub const ANY_PORT: [&str; 2] = ["--http", "127.0.0.1:0"];
 
 fn dashboard_address(cluster: &TestCluster) -> SocketAddr {
     let log = fs::read_to_string(cluster.node(0).unwrap().log_file()).unwrap();
     log.split("http://").nth(1).unwrap().split('/').next().unwrap().parse().unwrap()
+}
+
+/// Of the first node.
+pub fn metric(cluster: &TestCluster, name: &str) -> Option<f64> {
+    let (_, metrics) = http(dashboard_address(cluster), "GET", "/metrics", "").unwrap();
+    metrics.lines().find_map(|line| line.strip_prefix(name)?.strip_prefix(' ')?.parse().ok())
 }
 
 #[test]
@@ -23,9 +29,7 @@ fn metrics_count_what_was_written_and_nothing_can_be_changed() {
         fs::write(cluster.mounts()[0].join("scene"), noise(1, 1_000_000)).unwrap();
         let _idle: Vec<_> = (0..200).map(|_| TcpStream::connect(address).unwrap()).collect();
         let (_, metrics) = http(address, "GET", "/metrics", "").unwrap();
-        let value = |name: &str| {
-            metrics.lines().find_map(|line| line.strip_prefix(name)?.strip_prefix(' ')?.parse::<f64>().ok())
-        };
+        let value = |name| metric(cluster, name);
         assert!(
             metrics.lines().all(|line| line.starts_with("larkfs_") || line.starts_with("# TYPE larkfs_"))
         );

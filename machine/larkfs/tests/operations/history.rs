@@ -8,6 +8,7 @@ use std::path::Path;
 
 use serde_json::json;
 
+use crate::dashboard::{ANY_PORT, metric};
 use crate::*;
 
 const ARTIST: u32 = 4001;
@@ -114,6 +115,38 @@ fn a_scene_that_was_saved_over_has_versions_and_a_restore_can_be_undone() {
             shell(there, &format!("larkfs restore {from} final/scene"));
             assert_eq!(fs::read_to_string(here.join("final/scene")).unwrap(), contents);
         }
+    });
+}
+
+#[test]
+fn scheduled_history_counts_as_free_and_makes_way_for_saves() {
+    const SCENE_BYTES: u64 = 8_000_000;
+    in_turn(|| {
+        let cluster = &TestCluster::with_capacity(3, "96MiB", &ANY_PORT);
+        let here = &cluster.mounts()[0];
+        let used_bytes = || report(&["status"], here)["used_bytes"].as_u64().unwrap();
+        let free_bytes = || rustix::fs::statvfs(here).map(|it| it.f_bavail * it.f_frsize).unwrap();
+        let (empty_bytes, room_bytes) = (used_bytes(), free_bytes());
+        report(&["snapshot", "schedule", "400x1s"], here);
+        for version in 0..=room_bytes * 3 / 2 / SCENE_BYTES {
+            let mut scene = fs::File::create(here.join("scene")).unwrap();
+            scene.write_all(&noise(version, SCENE_BYTES as usize)).and_then(|()| scene.sync_all()).unwrap();
+            std::thread::sleep(Duration::from_millis(1300));
+            if version == 3 {
+                let kept = || report(&["status"], here)["history"]["scheduled_bytes"].as_u64();
+                eventually("two old versions kept", || kept() > Some(2 * SCENE_BYTES));
+                eventually("them counted as free", || free_bytes() > room_bytes - 2 * SCENE_BYTES);
+            }
+        }
+        assert!(larkfs(&["status"], here).1.contains("shorter than planned"));
+        eventually("the warning as a metric", || {
+            metric(cluster, "larkfs_cluster_history_shortened") == Some(1.0)
+        });
+        shell(
+            here,
+            "larkfs snapshot schedule off .; larkfs snapshot take .; rm scene; larkfs snapshot drop --all .",
+        );
+        eventually("all the room returned", || used_bytes() < empty_bytes + SCENE_BYTES / 2);
     });
 }
 

@@ -27,11 +27,15 @@ use serde_json::Value;
 /// Only tells a hang from a slow machine.
 const PATIENCE: Duration = Duration::from_secs(180);
 
-/// A child that one test forks would inherit, and flush, the files that another has open.
 fn with_cluster(nodes: usize, node_args: &[&str], test: impl FnOnce(&TestCluster)) {
+    in_turn(|| test(&TestCluster::up(nodes, node_args)));
+}
+
+/// A child that one test forks would inherit, and flush, the files that another has open.
+fn in_turn(test: impl FnOnce()) {
     static ONE_AT_A_TIME: Mutex<()> = Mutex::new(());
     let _turn = ONE_AT_A_TIME.lock();
-    test(&TestCluster::up(nodes, node_args));
+    test();
 }
 
 /// The exit code, and all that was printed.

@@ -63,6 +63,15 @@ fn taking_and_dropping_snapshots_wakes_no_idle_shard() {
 }
 
 #[test]
+fn a_new_cluster_takes_a_snapshot_each_minute_and_thins_them_to_hours() {
+    let studio = Studio::up(1, 3);
+    for (minutes, kept) in [(10.5, 10), (60.0, 61)] {
+        studio.world.run_for(seconds(minutes * 60.0));
+        assert_eq!(studio.status(0).history.snapshots, kept);
+    }
+}
+
+#[test]
 fn a_dead_node_delays_a_snapshot_by_no_more_than_its_lease() {
     let studio = Studio::up(2, 12);
     let seats = studio.seats(0);

@@ -26,10 +26,13 @@ fn a_thousand_nodes_join_outlive_their_chair_and_start_again_after_a_power_cut()
     println!("{queries} queries for 400 readers");
     assert!(queries <= 400 * 4);
 
-    let taken = studio.stopwatch();
+    studio.run_for(seconds(5.0));
+    let (taken, proposals) = (studio.stopwatch(), studio.count("manager_proposals"));
     crate::history::take(&studio, 400);
     println!("a snapshot took {:?}", taken());
     assert!(taken() < seconds(1.0));
+    studio.run_for(seconds(1.0));
+    assert_eq!(studio.count("manager_proposals"), proposals, "the snapshot has woken shards");
 
     let manager = studio.index_of(studio.map(0).shards[0].replicas[0].node);
     let chair = studio.index_of(studio.status(1).council_leader.unwrap());
