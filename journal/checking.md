@@ -1298,6 +1298,15 @@ Whoever gave these verdicts wrote none of the changes, and read each diff.
 | `aimed.py handoffs` | A move or link to a free name must succeed. The file is then renamed over a saved one, and must be whole or be refused (change 5). | Sound, by a second person. |
 | `aimed.py late_stores` | A live job whose file another machine has written may get an error (change 2). New jobs, whose files are only read elsewhere, may get none. | Sound, by a second person. An overtaken job that exits with 0 must still have its stores. |
 
+### Ten thousand seeds on the new client
+
+| Test | Change | Verdict |
+|---|---|---|
+| `lab/check`: the rule for sparse files | In `sim --kernel --seed 510020027`, a `stat` on the writer's own machine ran during a `write`, and showed the end of its first page. The manual allows that, and so does the rule for ledgers. This rule now allows it too, at that one byte and until the write is saved. | Not yet judged. |
+| The simulator's `fill_percent` | It counted a draining node's disk as room, although that takes no new data and `df` leaves it out. `sim --retire --seed 510083136` so called three full disks 87% full. It now sums the reports as the council does. | Not yet judged. |
+| `lab/sim/sweep` | A tenth of its seeds had no option, and now have `--snapshots` or `--kernel`, which it had left out. | Not yet judged. |
+| `failed_write_at_a_stop.py` | It has a second case, in which Linux splits every write, and is now `fixed`. | Not yet judged. |
+
 ### Copies after a kill, and writes before an absence
 [names-and-marks.md](names-and-marks.md#two-failures-that-were-the-tests) has the evidence.
 
