@@ -47,6 +47,7 @@ const LEAVING_LIMIT: Duration = Duration::from_secs(30);
 const REMINDER_INTERVAL: Duration = Duration::from_secs(10);
 /// For looking at the machine's memory and address.
 const CHORE_INTERVAL: Duration = Duration::from_secs(5);
+const UNCLEAN_STOP: &str = "the stop was not clean: writes that no fsync or close had confirmed may be lost";
 
 /// What lives under the baton.
 struct Parts {
@@ -85,7 +86,7 @@ pub fn run(options: NodeOptions) -> Result<()> {
     follow_seeds_until_joined(&baton, &options)?;
     http.map(|listener| http::serve(listener, baton.clone(), options.http_paths)).transpose()?;
 
-    let (mut is_serving, mut restart) = (false, None);
+    let (mut is_serving, mut has_started, mut restart) = (false, false, None);
     let history_server = Server::new(&baton, |parts| Some(parts.node.get()?.history().clone()));
     let mut trimmer = memory::Trimmer::default();
     let outcome = loop {
@@ -101,16 +102,16 @@ pub fn run(options: NodeOptions) -> Result<()> {
         }
         match inbox.next(CHORE_INTERVAL) {
             News::Nothing => {}
-            News::Command(Request::History, replier) if is_serving => {
+            News::Command(Request::History, replier) if has_started => {
                 history_server.serve(replier.keep_open())
             }
             News::Command(Request::Restart { needs_turn }, replier) => {
-                let has_started = is_serving && !mount.awaits_new_keeper();
-                let own = Predecessor::describe(&baton, &options, &disk).filter(|_| has_started);
+                let is_settled = has_started && !mount.awaits_new_keeper();
+                let own = Predecessor::describe(&baton, &options, &disk).filter(|_| is_settled);
                 successor::consider(&baton, own, needs_turn, replier, post.clone())
             }
             News::Command(Request::ServingVersion, replier) => {
-                replier.reply(Ok((is_serving && !mount.awaits_new_keeper()).then(|| Build::this().version)))
+                replier.reply(Ok((has_started && !mount.awaits_new_keeper()).then(|| Build::this().version)))
             }
             News::MayRestart(replier) => {
                 restart = Some(replier);
@@ -125,6 +126,10 @@ pub fn run(options: NodeOptions) -> Result<()> {
                 return Err(error);
             }
             News::Started(Ok(())) => {
+                has_started = true;
+                history_server.admit_guests(Path::new(&source));
+            }
+            News::CanServe => {
                 if let Err(error) = home::note(&disk) {
                     tracing::warn!(%error, "cannot note this machine's id in the data directory");
                 }
@@ -133,7 +138,6 @@ pub fn run(options: NodeOptions) -> Result<()> {
                 let unmounted = move || post.send(News::Unmounted);
                 mount.serve(&baton, |parts| &parts.mount, options.risk_wrong_answers, unmounted)?;
                 is_serving = true;
-                history_server.admit_guests(Path::new(&source));
                 tracing::info!(%address, mount = %options.mount.display(), "serving");
                 readiness.report_mounted();
             }
@@ -152,6 +156,14 @@ pub fn run(options: NodeOptions) -> Result<()> {
             News::Terminate | News::MayStop | News::AllAreStopping | News::Stopped { .. } => break Ok(()),
         }
     };
+    // Only a whole node can stop cleanly.
+    while is_serving && !has_started {
+        match inbox.next(REMINDER_INTERVAL) {
+            News::Started(started) => has_started = started.map(|()| true)?,
+            News::Terminate if inbox.terminations() > 1 => bail!(UNCLEAN_STOP),
+            _ => readiness::ask_for_more_time(),
+        }
+    }
     let stopped = stop(&baton, &mut inbox, restart.is_some(), post.clone());
     if let Some(replier) = restart.filter(|_| !inbox.is_told_to_stop()) {
         tracing::info!("restarting");
@@ -212,11 +224,13 @@ fn start(baton: &Baton<Rc<Parts>>, config: Config, post: Post) {
     baton.enter(|parts, host| {
         let parts = parts.clone();
         host.spawn(async move {
-            let started = Node::start(&parts.rpc, config, |view, log, cache| {
+            let started = Node::start_with_history(&parts.rpc, config, |view, log, cache, history| {
+                parts.mount.show_history(history);
+                // The main thread needs the baton to act on this.
+                post.send(News::CanServe);
                 parts.mount.start_client(view, |kernel| larkfs_fs::Client::start(view, log, cache, kernel))
             });
             let started = started.await.map(|node| {
-                parts.mount.show_history(node.history());
                 parts.rpc.host().spawn(node.clone().keep_chronicle());
                 parts.rpc.host().spawn(node.operator().clone().keep_recent_vitals());
                 parts.node.get_or_init(|| node);
@@ -277,7 +291,7 @@ fn stop(baton: &Baton<Rc<Parts>>, inbox: &mut Inbox, is_restart: bool, post: Pos
             // Only a second signal gives up, whatever began the stop.
             News::Terminate if inbox.terminations() == 1 => {}
             News::Stopped { is_clean: false } | News::Terminate => {
-                bail!("the stop was not clean: writes that no fsync or close had confirmed may be lost")
+                bail!(UNCLEAN_STOP)
             }
             News::Command(_, replier) => replier.reply::<()>(Err("the node is stopping".into())),
             _ => {}

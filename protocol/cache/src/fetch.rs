@@ -52,7 +52,7 @@ impl Cache {
     }
 
     fn is_on_own_disk(&self, fragment: Fragment) -> bool {
-        self.0.store.has(fragment) && self.is_worth_asking(self.0.view.me(), fragment)
+        self.is_stored(fragment) && self.is_worth_asking(self.0.view.me(), fragment)
     }
 
     fn is_beyond_reach(&self, fragment: Fragment) -> bool {
@@ -88,7 +88,7 @@ impl Cache {
         loop {
             let (flight, seat) = self.0.window.next().await;
             if flight.urgency.get() != Urgency::Background && self.0.window.is_full() {
-                self.0.store.note_loading();
+                self.0.store.get().inspect(|store| store.note_loading());
             }
             self.0.window.upcoming().into_iter().for_each(|segment| self.sign_roster(segment));
             // The fragment may have come while the flight waited. A read of the disk must not pass for the link's pace.
@@ -142,7 +142,7 @@ impl Cache {
                 if seat.is_some() {
                     let (now, mut pace) = (self.host().now(), self.0.pace.borrow_mut());
                     pace.landed(flight.chunk.bytes(), began, now);
-                    pace.is_amid_saves = self.0.store.is_taking_saves();
+                    pace.is_amid_saves = self.0.store.get().is_some_and(|store| store.is_taking_saves());
                     self.0.window.set_limit(pace.window_bytes());
                     self.host().meters().observe("cache_fetch_seconds", now - began);
                 }
@@ -169,7 +169,7 @@ impl Cache {
     }
 
     async fn load(&self, flight: &Flight) -> Result<Blocks, Failure> {
-        let (store, chunk) = (&self.0.store, &flight.chunk);
+        let (store, chunk) = (self.0.store.get().ok_or(Failure::Unreachable)?, &flight.chunk);
         match store.read_with_origin(chunk.fragment, chunk.blocks.clone()).await {
             Ok((blocks, origin)) => {
                 self.host().meters().add("cache_disk_bytes", chunk.bytes() as u64);

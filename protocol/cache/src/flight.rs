@@ -290,7 +290,7 @@ impl Cache {
     /// Whether `chunk` is here or on its way, so that asking for it costs the link nothing.
     pub(crate) fn is_at_hand(&self, chunk: &Chunk) -> bool {
         !self.0.flights.overlapping(chunk).is_empty()
-            || self.0.store.has(chunk.fragment)
+            || self.is_stored(chunk.fragment)
             || self.0.memory.borrow().has(chunk)
     }
 

@@ -38,7 +38,7 @@ mod spill;
 mod strays;
 mod window;
 
-use std::cell::RefCell;
+use std::cell::{OnceCell, RefCell};
 use std::collections::BTreeMap;
 use std::rc::Rc;
 
@@ -87,7 +87,7 @@ pub struct Cache(Rc<Shared>);
 
 struct Shared {
     view: View,
-    store: Store,
+    store: OnceCell<Store>,
     /// What the operator allows. The memory's own limit is lower while the machine is short.
     limit_bytes: usize,
     memory: RefCell<Memory>,
@@ -106,10 +106,17 @@ struct Shared {
 
 impl Cache {
     pub fn start(view: &View, store: &Store, limit_bytes: usize) -> Cache {
+        let cache = Cache::start_without_store(view, limit_bytes);
+        cache.add_store(store);
+        cache
+    }
+
+    /// Until it has its store, it answers no other node, and reads round its own disk as if that were down.
+    pub fn start_without_store(view: &View, limit_bytes: usize) -> Cache {
         let pace = Pace::default();
         let cache = Cache(Rc::new(Shared {
             view: view.clone(),
-            store: store.clone(),
+            store: OnceCell::new(),
             limit_bytes,
             memory: RefCell::new(Memory::new(limit_bytes)),
             flights: Flights::default(),
@@ -125,10 +132,18 @@ impl Cache {
             strays: RefCell::default(),
         }));
         view.host().meters().set("cache_limit_bytes", limit_bytes as u64);
-        cache.serve();
         view.host().spawn(cache.clone().dispatch_for_ever());
         view.host().spawn(cache.clone().spill_for_ever());
         cache
+    }
+
+    pub fn add_store(&self, store: &Store) {
+        self.0.store.get_or_init(|| store.clone());
+        self.serve();
+    }
+
+    fn is_stored(&self, fragment: Fragment) -> bool {
+        self.0.store.get().is_some_and(|store| store.has(fragment))
     }
 
     /// Verified bytes. Ready at the first poll, and not copied, if they are in memory. The future

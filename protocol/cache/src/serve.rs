@@ -62,7 +62,7 @@ impl Cache {
 
     async fn answer_as_holder(self, caller: Caller, Fetch { chunk, terms, role }: Fetch) -> (Answer, Rope) {
         let absent = || (Answer::Absent { map_version: self.0.view.map().version }, Rope::new());
-        if !chunk.is_valid() || role == Role::Holder && !self.0.store.has(chunk.fragment) {
+        if !chunk.is_valid() || role == Role::Holder && !self.is_stored(chunk.fragment) {
             return absent();
         }
         match self.decide(caller.node, &chunk, terms) {

@@ -79,7 +79,7 @@ impl Cache {
     /// `blocks` have left memory before their time.
     pub(crate) fn spill(&self, blocks: Blocks) {
         let (spills, chunk) = (&self.0.spills, Chunk::of(&blocks));
-        if self.0.store.has(chunk.fragment)
+        if self.is_stored(chunk.fragment)
             && spills.waiting_bytes.get() + chunk.bytes() <= WAITING_BYTES_MAX
             && spills.rests_until.get() <= self.host().now()
             && !self.is_in_use()

@@ -86,27 +86,43 @@ impl Node {
         config: Config,
         start_client: impl FnOnce(&View, &Log, &Cache) -> Client,
     ) -> Result<Node, StartError> {
+        Node::start_with_history(rpc, config, |view, log, cache, _| start_client(view, log, cache)).await
+    }
+
+    /// After a planned restart, programs are waiting, and a large store takes seconds to open. So the client is then started
+    /// first, and can be used before this returns.
+    pub async fn start_with_history(
+        rpc: &Rpc,
+        config: Config,
+        start_client: impl FnOnce(&View, &Log, &Cache, &History) -> Client,
+    ) -> Result<Node, StartError> {
         let capacity_bytes = config.settings.capacity_bytes;
         let membership = larkfs_council::start(rpc, config.settings).await?;
         let view = membership.view();
         membership.replicas().scrub_every(config.scrub_period);
         let managers = Managers::start(&view, &membership.replicas());
-        let store = Store::open(&view, capacity_bytes).await?;
+        let open_store = || Store::open(&view, capacity_bytes);
+        let opened = if restart::is_under_way(&view) { None } else { Some(open_store().await?) };
+        let (log, cache) = (Log::start(&view), Cache::start_without_store(&view, config.cache_bytes));
+        let history = History::start(&view, &managers, &cache);
+        let client = start_client(&view, &log, &cache, &history);
+        let store = match opened {
+            Some(store) => store,
+            None => {
+                view.host().spawn(restart::finish(view.clone(), client.clone()));
+                open_store().await?
+            }
+        };
+        cache.add_store(&store);
         let sharer = store.clone();
         membership.replicas().share_disk(move |metadata_bytes| sharer.share_with_metadata(metadata_bytes));
         let reserver = store.clone();
         membership.replicas().reserve_room_with(move |bytes| reserver.reserve_for_metadata(bytes));
         store.limit_upkeep(config.background_rate);
         let repair = Repair::start(&view, &store, config.scrub_period);
-        let log = Log::start(&view);
         Cleaner::start(&view, &store, &repair, &log, &managers, config.scrub_period);
-        let cache = Cache::start(&view, &store, config.cache_bytes);
-        let history = History::start(&view, &managers, &cache);
-        let client = start_client(&view, &log, &cache);
         let operator = Operator::start(&view, &client, &cache, &log, &managers, &store);
-        let node = Node(Rc::new(Parts { membership, view, log, cache, client, operator, history }));
-        node.finish_restart();
-        Ok(node)
+        Ok(Node(Rc::new(Parts { membership, view, log, cache, client, operator, history })))
     }
 
     pub fn fs(&self) -> Client {

@@ -2,6 +2,7 @@
 
 use std::time::Duration;
 
+use larkfs_fs::Client;
 use larkfs_map::{Petition, PetitionError, View};
 
 use crate::Node;
@@ -15,15 +16,17 @@ impl Node {
     pub async fn prepare_for_restart(&self, needs_turn: bool) -> Result<(), String> {
         let view = self.view();
         view.valid_lease().ok_or("wait for this node to reach its cluster")?;
-        // A stop would give up the writes that it could not save.
-        match view.host().timeout(SAVING_TIME_MAX, self.0.client.sync()).await {
-            Ok(Ok(())) if needs_turn => {
-                self.operator().take_turns(vec![view.me()]).await.map_err(|it| it.to_string())
-            }
-            Ok(Ok(())) => Ok(()),
-            Ok(Err(error)) => Err(format!("this node has writes that it cannot save: {error}")),
-            Err(_) => Err("wait for this node to save its writes".into()),
+        if needs_turn {
+            self.operator().take_turns(vec![view.me()]).await.map_err(|why| why.to_string())?;
         }
+        // A stop would give up the writes that it could not save.
+        let why = match view.host().timeout(SAVING_TIME_MAX, self.0.client.sync()).await {
+            Ok(Ok(())) => return Ok(()),
+            Ok(Err(error)) => format!("this node has writes that it cannot save: {error}"),
+            Err(_) => "wait for this node to save its writes".into(),
+        };
+        let _or_it_runs_out = view.petition(&Petition::GiveUpTurns(vec![view.me()])).await;
+        Err(why)
     }
 
     /// Comes just before the node [leaves](Node::leave).
@@ -31,16 +34,15 @@ impl Node {
         let lease = self.view().lease().ok_or(PetitionError::NoLeader)?.id;
         insist(self.view(), Petition::Restarting(lease, true)).await
     }
+}
 
-    pub(crate) fn finish_restart(&self) {
-        let (view, client) = (self.view().clone(), self.fs());
-        if view.map().members.get(&view.me()).is_some_and(|me| me.is_restarting) {
-            self.view().host().spawn(async move {
-                let finished = Petition::Restarting(client.await_inherited_locks().await, false);
-                let _or_its_time_runs_out = insist(&view, finished).await;
-            });
-        }
-    }
+pub(crate) fn is_under_way(view: &View) -> bool {
+    view.map().members.get(&view.me()).is_some_and(|me| me.is_restarting)
+}
+
+pub(crate) async fn finish(view: View, client: Client) {
+    let finished = Petition::Restarting(client.await_inherited_locks().await, false);
+    let _or_its_time_runs_out = insist(&view, finished).await;
 }
 
 /// The chair may be restarting too.

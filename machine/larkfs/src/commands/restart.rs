@@ -10,8 +10,10 @@ use super::turns::ASKING_PAUSE;
 use super::{Exit, Via, printable};
 use crate::control::{Request, Restart};
 
-/// As long as the keeper has calls wait for a node.
-const START_TIME_MAX: Duration = Duration::from_secs(60);
+/// A large store on a hard disk takes minutes to open.
+const START_TIME_MAX: Duration = Duration::from_secs(600);
+/// A new process that does not answer at all for so long has failed.
+const SILENCE_MAX: Duration = Duration::from_secs(30);
 const LOOK_INTERVAL: Duration = Duration::from_millis(20);
 
 #[derive(Serialize)]
@@ -52,12 +54,14 @@ pub fn run(via: &Via, wait: Duration, needs_turn: bool) -> Result<Exit> {
 }
 
 fn await_start(via: &Via) -> Result<String> {
-    let began = Instant::now();
-    while began.elapsed() < START_TIME_MAX {
-        if let Ok(Some(version)) = via.ask(Request::ServingVersion) {
-            return Ok(version);
+    let (began, mut heard_at) = (Instant::now(), Instant::now());
+    while began.elapsed() < START_TIME_MAX && heard_at.elapsed() < SILENCE_MAX {
+        match via.ask(Request::ServingVersion) {
+            Ok(Some(version)) => return Ok(version),
+            Ok(None) => heard_at = Instant::now(),
+            Err(_) => {}
         }
         sleep(LOOK_INTERVAL);
     }
-    bail!("the node has stopped, and is still not serving after a minute: see its log")
+    bail!("the node has stopped, and has not finished starting again: see its log")
 }

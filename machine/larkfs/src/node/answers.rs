@@ -36,7 +36,7 @@ pub(super) fn answer(parts: &Rc<Parts>, host: &Host, request: Request, replier: 
 
 async fn carry_out(node: Option<Node>, rpc: &Rpc, mount: &Rc<Logic>, request: Request) -> Result<Value> {
     let node = || {
-        node.as_ref().context("the node is waiting to hear from its cluster: start most of the other nodes. If their disks are gone, \
+        node.as_ref().context("the node is opening its disk, or waiting to hear from its cluster: start most of the other nodes. If their disks are gone, \
              or were put back from backups, run `larkfs accept-loss`")
     };
     let operator = || node().map(Node::operator);

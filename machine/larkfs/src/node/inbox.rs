@@ -24,6 +24,8 @@ pub enum News {
     MayRestart(Replier),
     /// An operator is stopping all nodes.
     AllAreStopping,
+    /// The client has started. The store may still be opening.
+    CanServe,
     Started(anyhow::Result<()>),
     Restart,
     Unmounted,

@@ -1,11 +1,12 @@
 //! Stores take turns to stop.
 
-use larkfs_base::Ino;
-use larkfs_fs::{Access, Lock, LockFamily, LockOwner};
+use larkfs_base::{Bytes, Ino, MIB};
+use larkfs_fs::{Access, Lock, LockFamily, LockOwner, Place};
 use larkfs_map::{Petition, PetitionError};
 use larkfs_world::Outcome;
 
 use crate::retiring::{assert_files, petition, save_files};
+use crate::shorthand::Shorthand;
 use crate::studio::{LOST_AFTER, Studio, empty_file, seconds};
 
 fn rested(seed: u64, nodes: usize) -> Studio {
@@ -164,4 +165,33 @@ fn the_locks_of_a_node_that_fails_to_restart_are_kept_only_for_a_while() {
         .spawn(async move { rival.lock(rival.open(ino, Access::Write).await?, lock(), false).await });
     assert_eq!(studio.finish(locked), Ok(()));
     assert!((seconds(9.0)..seconds(13.0)).contains(&took()), "{:?}", took());
+}
+
+#[test]
+fn after_a_planned_restart_programs_do_not_wait_for_the_store_to_open() {
+    let (studio, bytes) = (rested(10, 5), Bytes::from_iter((0..4 * MIB).map(|at| (at % 251) as u8)));
+    let save = async |client: larkfs_fs::Client, name: &[u8], bytes| {
+        let (attr, file) = client.create(Ino::ROOT, name, empty_file(), Access::Write).await.unwrap();
+        client.put_now(file, Place::At(0), bytes).await.unwrap();
+        client.release(file);
+        attr.ino
+    };
+    let (computer, node) = (&studio.computers[4], studio.node(4));
+    let ino = studio.finish(computer.spawn({
+        let bytes = bytes.clone();
+        async move { (save(node.fs(), b"before", bytes).await, node.reserve_locks().await.unwrap()).0 }
+    }));
+    studio.stop(4);
+    studio.latest_client.take();
+    computer.set_disk_latency(seconds(0.1));
+    let starting = studio.start(4, studio.through(0));
+    assert!(studio.run_until(seconds(9.0), || studio.latest_client.borrow().is_some()));
+    computer.set_disk_latency(seconds(30.0));
+    let (client, took) = (studio.latest_client.take().unwrap(), studio.stopwatch());
+    studio.finish(computer.spawn(async move {
+        let file = client.open(ino, Access::Read).await.unwrap();
+        assert!(client.read(file, 0, bytes.len()).await.unwrap().to_bytes() == bytes);
+        save(client, b"after", bytes).await;
+    }));
+    assert!(!starting.is_ready() && took() < seconds(2.0), "{:?}", took());
 }
