@@ -30,6 +30,8 @@ Read these first.
 - [client-parts.md](client-parts.md): The client was split into nine parts with private state, and 200 seeds showed that its behaviour had not changed.
 - [upgrades.md](upgrades.md): Each node converts an older release's metadata by itself, and one renaming makes that count.
 - [mixed-versions.md](mixed-versions.md): Two real builds of different levels could neither talk nor go back, until they were tried.
+- [restarts.md](restarts.md): A node becomes another build under running programs. Contested locks, half-done writes and large stores each broke the first version.
+- [several-disks.md](several-disks.md): A design for one store on several disks, which is not built.
 - [packages.md](packages.md): One program runs on glibc 2.34, and the RPM is made from the Debian package. Rocky and Ubuntu were not booted.
 - [samba.md](samba.md): Gateways under CTDB need file ids without device numbers, no oplocks, and a lock program that notices a lost lock.
 - [inode-numbers.md](inode-numbers.md): `st_ino` is the inode's id with its bits in another order, below 2^53.

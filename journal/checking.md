@@ -1315,3 +1315,11 @@ Whoever gave these verdicts wrote none of the changes, and read each diff.
 | `stress.py`, copies | A target that has failed is replaced. That was skipped if it failed in the second try after `EPERM`, so that one loss could count twice. The same calls may fail as before. | Not yet judged |
 | `unsaved_writes_of_an_absent_machine_fail_if_another_has_rewritten_the_file` | The rewrite spares three bytes, which show whether the writes had been saved before the fault. Only then may `fsync` succeed, and the scenario is then set up again, up to three times. | Sound. One try must still find all three files unsaved, and get `EIO` from each. |
 | `a_machine_whose_address_changes_under_the_node` | It has a mount namespace of its own, so that the stopped node's mount goes with it. | Sound, judged from this row. |
+| `unsaved_writes_of_an_absent_machine_fail_if_another_has_rewritten_the_file` | The rewrite spares three bytes, which show whether the writes had been saved before the fault. Only then may `fsync` succeed, and the scenario is then set up again, up to three times. | Not yet judged |
+| `a_machine_whose_address_changes_under_the_node` | It has a mount namespace of its own, so that the stopped node's mount goes with it. | Not yet judged |
+
+### Upgrades under running programs
+| Test | Change | Verdict |
+|---|---|---|
+| The drill `upgrade`, and `mixed-versions` | Nodes change their program by `larkfs restart`, and are no longer excused a crash for it. Blender goes on through its own machine's turn. Going back after the level has risen must be refused. | Not yet judged |
+| `packaging/test` | `dpkg` gets `--force-confold`, as the guide advises. It has two new checks, and others for an upgrade from 0.1. | Not yet judged |

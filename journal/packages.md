@@ -17,6 +17,9 @@ So `build-deb` reads the version from the program, and warns if it is above 2.34
 
 No image of Rocky or Ubuntu was within reach. Linux 5.14 with Red Hat's changes, SELinux and systemd 249 are therefore untried.
 
-## Several disks
-`--data` still takes one directory. A store is one file with one index, one queue of batches and one history by which the council notices that it has lost something, and each of those would have to be kept for each disk.
-Until then, join the disks with LVM, at the price that one failure costs the whole node's data a rebuild.
+## Upgrades
+An upgrade runs [`larkfs restart`](restarts.md). A studio upgrades all its machines at once, and `dpkg` must not wait for a cluster. So the script asks once, and if it is not that machine's turn, leaves a transient service to wait for it.
+
+Release 0.1 can hand nothing on, so its node is left running. The new unit restarts a node with `SIGUSR2`, which 0.1 does not catch: it would have died with its unsaved writes. We saw that by reading.
+The script therefore adds a drop-in that keeps the old way of stopping, and that removes itself at the next start.
+The trial also showed that `dpkg` asks about `larkfs.conf`, since every machine has edited it and its comments have changed. The guide gives the option that keeps it.

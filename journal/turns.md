@@ -38,6 +38,19 @@ The large run first failed: two waits for a range lock had not ended two minutes
 The run now waits for as long as calls keep ending, and all of them then did. Its load is far lighter than the peak's, and no real cluster of that size has been rebooted.
 
 Twelve real nodes on four cores of a very busy host went through the drill `reboot-wave` four times, and held every promise in 129,048 calls. The longest call on another node took 3.6 s, against 1.5 s with no fault.
-That misses the 2 s. It was a touch of a shared mapping, on the new mount, and we did not find out how much of it was the host's.
+That misses the 2 s, for [two reasons](#why-a-wave-cost-36-s).
 
 With real processes, twelve on one host, eight caches were killed within 20 s. Status said `ok` in all 25 looks of the next five seconds, and all eight 50 MB scenes read right.
+
+## Why a wave cost 3.6 s
+**A stop could stall for 4 s,** and so could whoever wanted a file that the node was writing ([restarts.md](restarts.md#a-stall-of-4-s-and-half-a-write)). Before the cure, one of 24 stops took 4.26 s, and the others 0.57 s at most. After it, none of 24 took over 0.57 s.
+
+We expected that to be all, and it was the smaller part. **The cores had no idle time.** Twelve nodes and 24 clients, which all write the same few files, shared four cores. In a run with the debug log, saves took up to 2.1 s before any node had been stopped.
+These are the longest calls on a spared node, in alternate runs of four waves:
+
+| Load | Idle | Before the cure | After |
+|---|---|---|---|
+| Two clients on each node, with pauses of 30 ms | none | 5.83, 5.13 s | 4.18, 3.73 s |
+| One, with pauses of 150 ms | 10 to 20% | 1.93, 1.03, 1.26 s | 0.84, 1.20, 1.85 s |
+
+The first row has only two runs of each.
