@@ -1,7 +1,9 @@
-"""An append that begins while its node is away aims at the kernel's old end. No reader may see its bytes there."""
+"""An append aims at the kernel's end, which another machine may have moved. No reader may see its bytes there."""
 
+import fcntl
 import itertools
 import os
+import random
 
 from mappings import PAGE, Mapping
 from scenario import *
@@ -12,6 +14,16 @@ SAVED, APPENDED = b"s" * 5 * PAGE, b"A" * 8 * PAGE
 def by_open_flag(path):
     file = os.open(path, os.O_RDWR | os.O_APPEND)
     return file, lambda data: os.write(file, data)
+
+
+def by_fcntl(path):
+    fcntl.fcntl(file := os.open(path, os.O_RDWR), fcntl.F_SETFL, os.O_APPEND)
+    return file, lambda data: os.write(file, data)
+
+
+def by_call_flag(path):
+    file = os.open(path, os.O_WRONLY)
+    return file, lambda data: os.pwritev(file, [data], 0, os.RWF_APPEND)
 
 
 def by_read(file):
@@ -27,7 +39,12 @@ def by_mapping(file):
     return lambda start: mapping.load(start, len(SAVED))
 
 
-def append_while_away(a, b, ways, fault_kind):
+def by_later_mapped_pages(file):
+    look = by_mapping(file)
+    return lambda start: look(start + -start % PAGE)[: len(SAVED) - PAGE]
+
+
+def append_while_away(a, b, ways, fault_kind, roads=(by_read, by_sendfile, by_mapping)):
     def watch(name, look, old_end, is_done):
         assert may_look.wait(WAIT_SECONDS_MAX)
         while not is_done.is_set():
@@ -43,7 +60,7 @@ def append_while_away(a, b, ways, fault_kind):
 
     may_append, may_look, programs, old_ends = Event(), Event(), [], {}
     # After a `stat`, Linux asks for the file's capabilities between taking the size and copying the bytes.
-    cases = itertools.product(ways, (by_read, by_sendfile, by_mapping), (PAGE, PAGE + 100), (False, True))
+    cases = itertools.product(ways, roads, (PAGE, PAGE + 100), (False, True))
     for way, road, old_end, stats in cases:
         name, is_done = f"{way.__name__}-{road.__name__}-{old_end}-{stats}", Event()
         old_ends[name] = old_end
@@ -74,6 +91,63 @@ def an_append_never_shows_at_the_end_from_before_a_pause(a, b, *_):
 @root_scenario
 def an_append_never_shows_at_the_end_from_before_a_crash(a, b, *_):
     append_while_away(a, b, [by_open_flag], "kill")
+
+
+@root_scenario
+def a_cached_append_never_shows_at_the_end_from_before_a_pause(a, b, *_):
+    append_while_away(a, b, [by_fcntl, by_call_flag], "pause", (by_read, by_sendfile, by_later_mapped_pages))
+
+
+@root_scenario
+@open_bug("W52")
+def a_cached_append_never_shows_in_the_mapped_page_of_the_old_end(a, b, *_):
+    append_while_away(a, b, [by_fcntl, by_call_flag], "pause", [by_mapping])
+
+
+def append_from_two_machines(dirs, way, road):
+    """Each machine also follows the log. Whatever it has seen must stay at that place."""
+
+    def write(path, letter):
+        file, append = way(path)
+        while append(letter * random.randrange(1, 4 * PAGE)) and time.monotonic() < end:
+            time.sleep(random.random() * 0.005)
+        os.close(file)
+
+    def follow(path):
+        with opened(path, "rb") as file:
+            seen, look = b"", road(file)
+            opening.wait()
+            while time.monotonic() < end or not seen:
+                seen += look(len(seen))
+                time.sleep(0.0002)
+        assert is_saved.wait(WAIT_SECONDS_MAX)
+        saved = (dirs[2] / name).read_bytes()
+        wrong = sum(not saved.startswith(seen[at : at + PAGE], at) for at in range(0, len(seen), PAGE))
+        assert seen and not wrong, f"{name}: {wrong} of {len(seen) // PAGE} pages were wrong"
+
+    name, end = f"{way.__name__}-{road.__name__}", time.monotonic() + 4
+    is_saved, opening = Event(), multiprocessing.Barrier(3, timeout=WAIT_SECONDS_MAX)
+    (dirs[0] / name).touch()
+    followers = [start(follow, dir / name) for dir in dirs[:2]]
+    opening.wait()
+    try:
+        together(write, [dir / name for dir in dirs[:2]], [b"A", b"B"])
+    finally:
+        is_saved.set()
+    finish(*followers)
+
+
+@root_scenario
+def appends_that_race_show_only_where_they_land(*dirs):
+    for road in (by_read, by_sendfile):
+        append_from_two_machines(dirs, by_open_flag, road)
+
+
+@root_scenario
+@open_bug("W52")
+def cached_appends_that_race_show_only_where_they_land(*dirs):
+    for way, road in itertools.product((by_fcntl, by_call_flag), (by_read, by_sendfile)):
+        append_from_two_machines(dirs, way, road)
 
 
 main()

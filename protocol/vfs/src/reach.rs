@@ -41,7 +41,9 @@ impl Vfs {
             {
                 pages.deadlock_time.update(|time| time + STUCK_AFTER);
             }
-            if pages.deadlock_time.get() >= DEADLOCK_TIME_MAX {
+            if pages.deadlock_time.get() >= DEADLOCK_TIME_MAX
+                || is_short && pages.writing.strays.hold_size.get()
+            {
                 if is_short {
                     self.bar(&pages).await;
                 }

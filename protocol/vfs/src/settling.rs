@@ -162,6 +162,11 @@ impl Vfs {
                 return false;
             }
             let sizes = self.find_size(vnode).await;
+            if *sizes.start() < attr.size
+                && (pages.writing.strays.are_coming() || !pages.padding.is_allowed())
+            {
+                return false;
+            }
             _resizing = self.begin_resizing(pages.clone(), sizes.clone());
             if *sizes.start() < attr.size && !self.raise(&pages, attr.size).await {
                 return false;
@@ -330,11 +335,13 @@ impl Vfs {
         self.kernel_sizes(vnode)
     }
 
-    async fn raise(&self, pages: &FilePages, size: u64) -> bool {
+    async fn raise(&self, pages: &Rc<FilePages>, size: u64) -> bool {
         let vnode = pages.vnode();
         if self.settling.stuck_cut(self, vnode).await.is_some() {
             return false;
         }
+        pages.ready_to_grow().await;
+        let Some(_pause) = Box::pin(self.clear_of_strays(pages, size)).await else { return false };
         pages.ready_to_grow().await;
         // A program here may have truncated the file meanwhile, or be writing at its end.
         let is_truncated = self.client.size(vnode.ino()).is_some_and(|seen| seen < size)

@@ -15,6 +15,7 @@
 //! | `shares` | Bounding the memory of writes that wait. |
 //! | `stores`, `originals` | Stores to mappings, and what their pages held before. |
 //! | `partings` | Dropping what can be dropped, while dirty pages wait for another machine. |
+//! | `strays` | Hiding the bytes of a cached append at an old end. |
 //! | `witnesses` | Noticing direct input that has gone into a dropped page. |
 
 mod appends;
@@ -27,6 +28,7 @@ mod partings;
 mod pauses;
 mod shares;
 mod stores;
+mod strays;
 mod witnesses;
 
 use std::cell::RefCell;
@@ -52,6 +54,7 @@ use self::pauses::Pauses;
 pub(crate) use self::shares::Shares;
 pub use self::shares::{Payload, UNCOUNTED_BYTES_MAX, UNSPILLED_BYTES_MAX};
 use self::stores::Stores;
+use self::strays::{CachedWrite, Strays};
 use self::witnesses::Witnesses;
 use crate::error::{Error, Result};
 use crate::ids::{Fh, Vnode};
@@ -91,6 +94,7 @@ pub(crate) struct Writing {
     pub originals: Originals,
     pauses: Pauses,
     pub stores: Stores,
+    pub strays: Strays,
     pub witnesses: Witnesses,
 }
 
@@ -125,8 +129,14 @@ impl Vfs {
         let _changing = pages.begin_change();
         let _locked = pages.writing.former_ends.begin_request();
         self.note_locked(vnode);
-        let _arriving =
-            is_cached.then(|| (pages.begin_write(aim.clone()), Stores::ignore(&pages, aim.clone())));
+        let _arriving = is_cached.then(|| {
+            let write = CachedWrite { origin, aim: aim.clone(), has_o_append: flags.append };
+            (
+                pages.begin_write(aim.clone()),
+                Stores::ignore(&pages, aim.clone()),
+                pages.writing.strays.begin(write),
+            )
+        });
         let unanswered = scopeguard::guard((), |()| self.host.spawn(pages.sweep(aim.clone())));
         let (mut stale, mut _overwriting) = (is_cached.then(|| aim.clone()), None);
         let mut _growing = None;
@@ -144,6 +154,7 @@ impl Vfs {
             let closer = pages.writing.closes.closer(fh);
             self.client.wait_for_room(handle, data.len()).await?;
             let place = self.place(origin, &pages, handle, &aim, flags.append).await?;
+            pages.writing.strays.are_likely.update(|are| are || is_cached && place == Place::End);
             let may_go_on = self.may_go_on(origin, &aim, place, flags).await;
             // The pieces of an append are saved together, by the `FSYNC` that follows them.
             let awaits_fsync = flags.sync

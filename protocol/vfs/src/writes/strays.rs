@@ -1,0 +1,94 @@
+//! Keeping the bytes of a cached append out of sight.
+//!
+//! Linux copies an append into the pages at its own end before it sends the request. If another machine has moved that end,
+//! the bytes are **strays**, and nothing but the kernel's size hides them. Handles that are opened to append have direct I/O
+//! where that can be mapped. For all others, the size rises only once the call has no further piece and its pages have gone.
+
+use std::any::Any;
+use std::cell::{Cell, RefCell};
+use std::ops::Range;
+use std::rc::Rc;
+
+use futures::FutureExt;
+
+use crate::kernel::SystemCall;
+use crate::pages::{FilePages, PAGE_BYTES, STUCK_AFTER, overlap};
+use crate::settling::{PATIENCE, PEEK_INTERVAL};
+use crate::types::Origin;
+use crate::vfs::Vfs;
+
+#[derive(Clone, PartialEq)]
+pub(super) struct CachedWrite {
+    pub origin: Origin,
+    pub aim: Range<u64>,
+    pub has_o_append: bool,
+}
+
+#[derive(Default)]
+pub(crate) struct Strays {
+    /// Until its pages have been swept.
+    unanswered: RefCell<Option<CachedWrite>>,
+    /// A cached write has been known to append.
+    pub are_likely: Cell<bool>,
+    /// The size has stayed for a call that may be waiting for another machine's save. That save must not wait for the size.
+    pub hold_size: Cell<bool>,
+}
+
+impl Strays {
+    /// An append has further pieces, and this one has no answer yet.
+    pub fn are_coming(&self) -> bool {
+        self.hold_size.get() && self.unanswered.borrow().is_some()
+    }
+
+    pub(super) fn begin(&self, write: CachedWrite) -> impl Drop {
+        self.unanswered.replace(Some(write));
+        self.hold_size.set(false);
+        scopeguard::guard((), |()| _ = (self.unanswered.take(), self.hold_size.take()))
+    }
+}
+
+impl Vfs {
+    /// The kernel's size may rise to `size` while the result is kept. `None` if it may not yet.
+    pub(crate) async fn clear_of_strays(&self, pages: &Rc<FilePages>, size: u64) -> Option<Box<dyn Any>> {
+        let (vnode, strays) = (pages.vnode(), &pages.writing.strays);
+        let is_watched = || pages.has_been_read() || self.handles.has_reader(vnode);
+        if !self.may_have_cached_writer(pages) || self.has_caught_up(pages) && !is_watched() {
+            return Some(Box::new(()));
+        }
+        let (old_end, began) = (*self.kernel_sizes(vnode).start(), self.host.now());
+        let pause = self.shared().pause_for_resizing(pages.clone()).map(Rc::new).boxed_local().shared();
+        while pause.clone().now_or_never().is_none() && !pages.is_changing() {
+            // Whoever has the inode's lock may be an appender that waits for this fill, which then goes first if it can.
+            let awaits_fill = pages.is_filling(&(old_end..old_end + 1));
+            if self.host.now() - began >= if awaits_fill { STUCK_AFTER } else { PATIENCE } {
+                strays.hold_size.set(awaits_fill && (strays.are_likely.get() || !self.has_caught_up(pages)));
+                if strays.hold_size.get() || awaits_fill && self.client.holds_map(vnode.ino()) {
+                    return None;
+                }
+                tracing::debug!(?vnode, awaits_fill, "the size rises with no pause");
+                break;
+            }
+            let _or_a_request_has_come = self.host.timeout(PEEK_INTERVAL, pause.clone()).await;
+        }
+        let unanswered = || strays.unanswered.borrow().clone();
+        if let Some(write) = unanswered().filter(|it| overlap(&it.aim, &(old_end..size))) {
+            let goes_on = write.aim.end.is_multiple_of(PAGE_BYTES) && self.appends(&write).await;
+            strays.hold_size.set(goes_on && unanswered().is_some());
+            if goes_on {
+                return None;
+            }
+            let _or_one_is_dirty =
+                self.host.timeout(PATIENCE, self.detach(pages.sweep(write.aim.clone()))).await;
+            strays.unanswered.borrow_mut().take_if(|it| *it == write)?;
+        }
+        strays.hold_size.set(false);
+        Some(Box::new(pause))
+    }
+
+    async fn appends(&self, write: &CachedWrite) -> bool {
+        match self.kernel.system_call(write.origin).await {
+            SystemCall::Write { appends: Some(appends), .. } => appends,
+            _ => write.has_o_append,
+        }
+    }
+}
