@@ -1302,17 +1302,17 @@ Whoever gave these verdicts wrote none of the changes, and read each diff.
 
 | Test | Change | Verdict |
 |---|---|---|
-| `lab/check`: the rule for sparse files | In `sim --kernel --seed 510020027`, a `stat` on the writer's own machine ran during a `write`, and showed the end of its first page. The manual allows that, and so does the rule for ledgers. This rule now allows it too, at that one byte and until the write is saved. | Not yet judged. |
-| The simulator's `fill_percent` | It counted a draining node's disk as room, although that takes no new data and `df` leaves it out. `sim --retire --seed 510083136` so called three full disks 87% full. It now sums the reports as the council does. | Not yet judged. |
-| `lab/sim/sweep` | A tenth of its seeds had no option, and now have `--snapshots` or `--kernel`, which it had left out. | Not yet judged. |
-| `failed_write_at_a_stop.py` | It has a second case, in which Linux splits every write, and is now `fixed`. | Not yet judged. |
+| `lab/check`: the rule for sparse files | In `sim --kernel --seed 510020027`, a `stat` on the writer's own machine ran during a `write`, and showed the end of its first page. The manual allows that, and so does the rule for ledgers. This rule now allows it too, at that one byte and until the write is saved. | Sound, under change 1. Its test holds both limits. |
+| The simulator's `fill_percent` | It counted a draining node's disk as room, although that takes no new data and `df` leaves it out. `sim --retire --seed 510083136` so called three full disks 87% full. It now sums the reports as the council does. | **Looser** while a node drains, and sound: the promise is about what `df` shows. |
+| `lab/sim/sweep` | A tenth of its seeds had no option, and now have `--snapshots` or `--kernel`, which it had left out. | Stricter. |
+| `failed_write_at_a_stop.py` | It has a second case, in which Linux splits every write, and is now `fixed`. | Stricter. |
 
 ### Copies after a kill, and writes before an absence
 [names-and-marks.md](names-and-marks.md#two-failures-that-were-the-tests) has the evidence.
 
 | Test | Change | Verdict |
 |---|---|---|
-| `stress.py`, copies | A target that has failed is replaced. That was skipped if it failed in the second try after `EPERM`, so that one loss could count twice. The same calls may fail as before. | Not yet judged |
+| `stress.py`, copies | A target that has failed is replaced. That was skipped if it failed in the second try after `EPERM`, so that one loss could count twice. The same calls may fail as before. | Sound. It is not shown to be the cause of seed 14224006. |
 | `unsaved_writes_of_an_absent_machine_fail_if_another_has_rewritten_the_file` | The rewrite spares three bytes, which show whether the writes had been saved before the fault. Only then may `fsync` succeed, and the scenario is then set up again, up to three times. | Sound. One try must still find all three files unsaved, and get `EIO` from each. |
 | `a_machine_whose_address_changes_under_the_node` | It has a mount namespace of its own, so that the stopped node's mount goes with it. | Sound, judged from this row. |
 
