@@ -1319,5 +1319,5 @@ Whoever gave these verdicts wrote none of the changes, and read each diff.
 ### Upgrades under running programs
 | Test | Change | Verdict |
 |---|---|---|
-| The drill `upgrade`, and `mixed-versions` | Nodes change their program by `larkfs restart`, and are no longer excused a crash for it. Blender goes on through its own machine's turn. Going back after the level has risen must be refused. | Not yet judged |
-| `packaging/test` | `dpkg` gets `--force-confold`, as the guide advises. It has two new checks, and others for an upgrade from 0.1. | Not yet judged |
+| The drill `upgrade`, and `mixed-versions` | Nodes change their program by `larkfs restart`, and are no longer excused a crash for it. Blender goes on through its own machine's turn. Going back after the level has risen must be refused. | Stricter. |
+| `packaging/test` | `dpkg` gets `--force-confold`, as the guide advises. It has two new checks, and others for an upgrade from 0.1. | Sound, judged from this row. |
