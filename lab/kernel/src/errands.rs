@@ -84,7 +84,7 @@ impl Linux {
 impl Kernel for Linux {
     fn abilities(&self) -> Abilities {
         Abilities {
-            runs_errands: true,
+            opens_by_handle: true,
             maps_direct_files: self.settings.is_recent,
             advances_direct_files: true,
         }

@@ -7,9 +7,12 @@ mod kept_pages;
 mod prober;
 
 use std::cell::Cell;
+use std::ffi::OsStr;
 use std::io;
 use std::ops::Range;
 use std::os::fd::{AsFd, OwnedFd};
+use std::os::unix::ffi::OsStrExt;
+use std::path::Path;
 use std::rc::Rc;
 use std::sync::Arc;
 
@@ -20,9 +23,10 @@ use larkfs_host::Host;
 use larkfs_runtime::Baton;
 use larkfs_vfs::{
     Abilities, Caller, ErrandId, Finished, KeptPages, Kernel, KernelCopy, Name, Origin, Protections,
-    SystemCall, Vnode,
+    SIDE_DOOR_NAME, SystemCall, Vnode,
 };
-use rustix::fs::OFlags;
+use rustix::fs::{CWD, OFlags};
+use rustix::mount::{OpenTreeFlags, open_tree};
 use rustix::thread::{CapabilitySet, capabilities};
 
 pub use self::errands::Errands;
@@ -39,22 +43,30 @@ pub struct Linux {
 }
 
 impl Linux {
-    /// `root` is the top directory of a detached copy of the mount, if the node may make one. `maps_direct_files` says
-    /// whether the connection has `FUSE_DIRECT_IO_ALLOW_MMAP`.
+    /// `dir` is the mount point. `maps_direct_files` says whether the connection has `FUSE_DIRECT_IO_ALLOW_MMAP`.
     pub fn new(
         host: &Host,
         baton: Baton<()>,
         device: Arc<OwnedFd>,
-        root: Option<OwnedFd>,
+        dir: &Path,
         maps_direct_files: bool,
     ) -> io::Result<Linux> {
-        let runs_errands =
+        // A descriptor of the mount itself would make `umount` fail.
+        let root =
+            open_tree(CWD, dir, OpenTreeFlags::OPEN_TREE_CLONE | OpenTreeFlags::OPEN_TREE_CLOEXEC).ok();
+        let opens_by_handle =
             root.is_some() && capabilities(None)?.effective.contains(CapabilitySet::DAC_READ_SEARCH);
         let root = root.map_or_else(|| std::fs::File::open("/").map(OwnedFd::from), Ok)?;
         let errands = Errands::start(baton, device.as_fd(), root)?;
+        if !opens_by_handle {
+            let door = std::path::absolute(dir)?.join(OsStr::from_bytes(SIDE_DOOR_NAME));
+            caches::SIDE_DOOR.get_or_init(|| door);
+            // The first walk to it needs the root's lock, which a program may later hold while it waits for an errand.
+            drop(errands.run(ErrandId::OTHER, |_| drop(caches::open(Vnode::ROOT, OFlags::PATH))));
+        }
         // This setting came with the release that sent all such calls by way of asynchronous direct I/O.
         let advances_direct_files = !std::path::Path::new("/proc/sys/fs/fuse/max_pages_limit").exists();
-        let abilities = Abilities { runs_errands, maps_direct_files, advances_direct_files };
+        let abilities = Abilities { opens_by_handle, maps_direct_files, advances_direct_files };
         let (until_emptied, emptied) = oneshot::channel();
         Ok(Linux {
             emptied: emptied.shared(),

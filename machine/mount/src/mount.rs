@@ -20,8 +20,6 @@ use larkfs_host::Host;
 use larkfs_map::View;
 use larkfs_runtime::{Baton, now};
 use larkfs_vfs::Vfs;
-use rustix::fs::CWD;
-use rustix::mount::{OpenTreeFlags, open_tree};
 use rustix::process::{Pid, WaitOptions, waitpid};
 
 use crate::attach::{attach, detach};
@@ -124,10 +122,8 @@ impl Mount {
 
     pub fn logic(&self, host: &Host, baton: Baton<()>) -> Result<Rc<Logic>, MountError> {
         let Mounted { dir, connection, .. } = &*self.0;
-        // A descriptor of the mount itself would make `umount` fail.
-        let root = open_tree(CWD, dir, OpenTreeFlags::OPEN_TREE_CLONE | OpenTreeFlags::OPEN_TREE_CLOEXEC);
         let maps_direct_files = connection.shared.features.load(SeqCst) & feature::DIRECT_IO_ALLOW_MMAP != 0;
-        let linux = Linux::new(host, baton, connection.device.0.clone(), root.ok(), maps_direct_files)?;
+        let linux = Linux::new(host, baton, connection.device.0.clone(), dir, maps_direct_files)?;
         connection.shared.errands.store(linux.errands().process(), SeqCst);
         Ok(Rc::new(Logic {
             host: host.clone(),

@@ -16,6 +16,7 @@ use crate::ids::{Fh, Vnode};
 use crate::kernel::SystemCall;
 use crate::rights::{STICKY, has_set_ids};
 use crate::settling::PATIENCE;
+use crate::side_door::attr_of_side_door;
 use crate::types::{AttrChange, AttrReply, Origin, Time};
 use crate::vfs::Vfs;
 use crate::vnodes::{Role, rights_of};
@@ -27,7 +28,9 @@ const ACLS: &str = "system.posix_acl_";
 impl Vfs {
     /// `read` and `lseek` name their handle.
     pub async fn getattr(&self, origin: Origin, vnode: Vnode, fh: Option<Fh>) -> Result<AttrReply> {
-        if let Some(errand) = self.errands.of(origin) {
+        if vnode == Vnode::SIDE_DOOR {
+            return Ok(AttrReply { attr: attr_of_side_door(origin)?, timeout: Duration::ZERO });
+        } else if let Some(errand) = self.errands.of(origin) {
             return Ok(AttrReply {
                 attr: Box::pin(self.attr_for(errand, vnode)).await?,
                 timeout: Duration::ZERO,

@@ -32,7 +32,7 @@ impl Gates {
     }
 
     pub fn may_open(&self) -> bool {
-        self.kernel.abilities().runs_errands && self.lapses.allows_timeouts()
+        self.kernel.abilities().opens_by_handle && self.lapses.allows_timeouts()
     }
 
     /// Returns the timeout for attributes that a token covers.

@@ -12,7 +12,7 @@
 //! | `slow_files`, `recovery` | Files that the keeper needs longer for; catching up after a lapse. |
 //! | `notes`, `restarts` | What outlives the node's process, and how the next goes on from there. |
 //! | `handles`, `executables` | Open files and directories. |
-//! | `vnodes`, `errands` | What the kernel has been told, and what the node's own calls on the mount are for. |
+//! | `vnodes`, `errands`, `side_door` | What the kernel has been told, and what the node's own calls on the mount are for and how they get there. |
 //! | `gates`, `settling`, `reach` | Timeouts of attributes; making the kernel's sizes and rights true, before a mapping needs them. |
 //! | `pages`, `fills`, `padding` | Dropping pages, filling them, and hiding the zeroes in the last one. |
 //! | `loans`, `moves`, `move_turns`, `renames`, `unlinks` | Timeouts of names; directories that move; races with other machines' changes of names. |
@@ -51,6 +51,7 @@ mod renames;
 mod restarts;
 mod rights;
 mod settling;
+mod side_door;
 mod slow_files;
 mod traffic;
 mod types;
@@ -68,6 +69,7 @@ pub use larkfs_fs::{
     Attr, Caller, Capability, DirEntry, Kind, Load, MappedIds, Name, Seek, Usage, XattrMode,
 };
 pub use notes::{Note, NoteId};
+pub use side_door::SIDE_DOOR_NAME;
 pub use types::{
     AccessMode, AttrChange, AttrReply, EntryReply, Lookup, NewNode, OpenFlags, OpenHandle, OpenReply, Origin,
     ReadInto, RenameMode, Time,

@@ -173,7 +173,7 @@ impl Vfs {
 
     /// `hint` is its likely name.
     pub(crate) fn follow(&self, dir: Vnode, hint: Option<Name>) {
-        if self.kernel.abilities().runs_errands
+        if self.kernel.abilities().opens_by_handle
             && self.vnodes.get(dir, |known| known.kind).flatten().is_none_or(|it| it == Kind::Directory)
             && self.moves.followed.borrow_mut().insert(dir, true).is_none()
         {

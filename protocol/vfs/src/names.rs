@@ -20,6 +20,9 @@ impl Vfs {
         if let b"." | b".." = name {
             return Box::pin(self.find_by_handle(origin, dir, name == b"..")).await;
         }
+        if let Some(found) = self.find_by_side_door(origin, dir, name)? {
+            return Ok(Lookup::Found(found));
+        }
         let place = Place { dir, name: Name::new(name)? };
         match self.errands.of(origin) {
             None | Some(Errand::Follow) => {}

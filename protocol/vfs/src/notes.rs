@@ -1,5 +1,6 @@
 //! What the keeper needs for a lapse, and a restarted node in order to go on. Notes are in memory that outlives the node.
 
+use std::ops::Range;
 use std::rc::Rc;
 
 use serde::{Deserialize, Serialize};
@@ -35,6 +36,12 @@ pub enum Note {
         bytes: Vec<u8>,
     },
     Client(larkfs_fs::Note),
+    /// This thread's write has been answered. It may yet wait for the fills of these bytes, and then raise the size.
+    Written {
+        vnode: Vnode,
+        thread: u32,
+        aim: Range<u64>,
+    },
     /// Where the kernel has a directory, whose name may have a timeout too. The name is empty if it is too long.
     Directory {
         vnode: Vnode,

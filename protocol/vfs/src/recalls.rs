@@ -18,7 +18,6 @@ use larkfs_meta::Token;
 use crate::ids::Vnode;
 use crate::notes::Note;
 use crate::pages::{FilePages, STUCK_AFTER, WHOLE_FILE};
-use crate::settling::PATIENCE;
 use crate::vfs::Vfs;
 use crate::vnodes::Place;
 
@@ -67,9 +66,8 @@ impl Vfs {
     pub(crate) async fn settle_for_others(self: Rc<Self>, vnode: Vnode) {
         self.settle_unasked(vnode).await;
         if let Some(pages) = self.pages.of(vnode) {
-            let patience = if self.kernel.abilities().runs_errands { STUCK_AFTER } else { PATIENCE };
             let _or_its_holder_is_waiting =
-                self.host.timeout(patience, pages.writing.former_ends.passed()).await;
+                self.host.timeout(STUCK_AFTER, pages.writing.former_ends.passed()).await;
         }
     }
 }

@@ -18,6 +18,7 @@ impl Vfs {
     pub(crate) fn inherit(&self, notes: Vec<(Note, Noted)>) {
         let (mut named, mut stored_to, mut of_client) = (Vec::new(), Vec::new(), Vec::new());
         let (mut bookmarks, mut directories) = (BTreeMap::new(), BTreeMap::new());
+        let mut written = Vec::new();
         for (note, noted) in notes {
             match note {
                 Note::Timed(vnode) => _ = self.kernel.expire(vnode),
@@ -33,6 +34,7 @@ impl Vfs {
                     bookmarks.insert((fh, offset, part), (bytes, noted));
                 }
                 Note::Client(note) => of_client.push((note, noted)),
+                Note::Written { vnode, thread, aim } => written.push((vnode, thread, aim, noted)),
                 Note::Open(open) => {
                     self.executables.add(open.vnode, open.fh, open.flags);
                     self.handles.inherit(open, noted);
@@ -53,6 +55,12 @@ impl Vfs {
             self.pages.of(vnode).inspect(|pages| self.note_stored_to(pages, is_retired));
         }
         directories.into_iter().for_each(|((_, dir), place)| self.inherit_directory(dir, place));
+        for (vnode, thread, aim, noted) in written {
+            let Some(pages) = self.pages.of(vnode) else { continue };
+            self.note_growth(vnode, aim.end);
+            self.note_aim(&pages, thread, aim);
+            pages.writing.noted_aim.set(Some(noted));
+        }
         self.inherit_bookmarks(bookmarks);
         self.client.inherit(of_client.iter().map(|&(note, _)| note).collect());
         self.revoke_inherited_loans(named.iter().map(|&(vnode, _)| vnode).collect());

@@ -256,6 +256,7 @@ impl Vfs {
         if let Some(pages) = self.pages.of(vnode) {
             pages.truncated_to.take();
             pages.writing.last_aim.take();
+            pages.writing.noted_aim.take();
             pages.writing.clearing.end();
         }
     }
@@ -346,7 +347,10 @@ impl Vfs {
         // A program here may have truncated the file meanwhile, or be writing at its end.
         let is_truncated = self.client.size(vnode.ino()).is_some_and(|seen| seen < size)
             && !self.client.peek(vnode.ino()).await.is_ok_and(|present| present.size >= size);
-        if is_truncated || !pages.padding.is_allowed() {
+        // Or have been given the old size, in an answer that nothing can void.
+        let may_fall = self.vnodes.with(vnode, |known| known.imposed_on.is_some())
+            && pages.writing.last_aim.borrow().is_empty();
+        if is_truncated || may_fall || !pages.padding.is_allowed() {
             return false;
         } else if *self.kernel_sizes(vnode).start() >= size {
             return true;
@@ -375,10 +379,9 @@ impl Vfs {
         serving: Option<Locked>,
         pause: impl Sized + 'static,
     ) -> bool {
-        if !self.kernel.abilities().runs_errands {
+        if !self.errands_reach(vnode) {
             // Then the program's own answer has to do.
-            self.vnodes
-                .get(vnode, |it| (it.rights, it.sizes) = (Some(rights_of(attr)), attr.size..=attr.size));
+            self.vnodes.get(vnode, |it| it.rights = Some(rights_of(attr)));
             return true;
         }
         // Its thread may take the answer in long after this has stopped watching.
@@ -503,8 +506,7 @@ impl Vfs {
         let has_had_stores = self.vnodes.with(vnode, |known| known.has_had_stores);
         let has_new_mtime =
             has_new_mtime || has_had_stores && self.settling.showing_times.borrow().contains(&vnode);
-        let spares_pages =
-            (is_open || has_had_stores) && has_new_mtime && self.kernel.abilities().runs_errands;
+        let spares_pages = (is_open || has_had_stores) && has_new_mtime && self.errands_reach(vnode);
         if is_settled && is_newest && !spares_pages {
             self.note_shown(vnode, attr);
             return true;

@@ -31,7 +31,7 @@ mod stores;
 mod strays;
 mod witnesses;
 
-use std::cell::RefCell;
+use std::cell::{Cell, RefCell};
 use std::ops::Range;
 use std::pin::pin;
 use std::rc::Rc;
@@ -59,6 +59,7 @@ use self::witnesses::Witnesses;
 use crate::error::{Error, Result};
 use crate::ids::{Fh, Vnode};
 use crate::kernel::SystemCall;
+use crate::notes::{Note, Noted};
 use crate::pages::{FilePages, PAGE_BYTES, STUCK_AFTER, WHOLE_FILE};
 use crate::settling::PATIENCE;
 use crate::types::Origin;
@@ -91,6 +92,7 @@ pub(crate) struct Writing {
     pub former_ends: FormerEnds,
     /// Of the last write, if its caller may yet drop those pages and then raise the size.
     pub last_aim: RefCell<Range<u64>>,
+    pub noted_aim: Cell<Option<Noted>>,
     pub originals: Originals,
     pauses: Pauses,
     pub stores: Stores,
@@ -208,12 +210,18 @@ impl Vfs {
             pages.padding.released().await;
         }
         if grows || !is_in_pages {
-            // The file may be shorter by the time that the kernel raises its size.
-            self.vnodes.get(vnode, |known| known.imposed_on = Some(origin.thread));
-            pages.writing.last_aim.replace(aim.clone());
+            self.note_aim(&pages, origin.thread, aim.clone());
         }
         ScopeGuard::into_inner(unanswered);
         written.inspect(|()| self.note_growth(vnode, aim.end))
+    }
+
+    /// The file may be shorter by the time that the writer raises the kernel's size, and this process may have died.
+    pub(crate) fn note_aim(&self, pages: &FilePages, thread: u32, aim: Range<u64>) {
+        let note = Note::Written { vnode: pages.vnode(), thread, aim: aim.clone() };
+        pages.writing.noted_aim.set(pages.is_being_read().then(|| self.lapses.notes.write(&note)).flatten());
+        pages.writing.last_aim.replace(aim);
+        self.vnodes.get(pages.vnode(), |known| known.imposed_on = Some(thread));
     }
 
     /// A `SETATTR` that has a size. The kernel drops the pages itself afterwards.

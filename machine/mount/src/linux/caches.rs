@@ -6,7 +6,9 @@ use std::io::{self, IoSlice};
 use std::num::NonZero;
 use std::ops::Range;
 use std::os::fd::{AsRawFd, BorrowedFd, FromRawFd, OwnedFd};
+use std::path::PathBuf;
 use std::ptr;
+use std::sync::OnceLock;
 
 use larkfs_vfs::{KernelCopy, Name, Vnode};
 use rustix::fs::{Advice, AtFlags, Mode, OFlags, ResolveFlags, StatxFlags, chownat, fadvise, openat2, statx};
@@ -17,6 +19,9 @@ const NOTIFY_INVAL_INODE: u32 = 2;
 const NOTIFY_STORE: u32 = 4;
 /// The type of a file handle that has a 64-bit node id and a generation.
 const FILEID_INO64_GEN: u32 = 0x81;
+
+/// Its path, in a node that may not open files by handle.
+pub static SIDE_DOOR: OnceLock<PathBuf> = OnceLock::new();
 
 pub fn expire(device: BorrowedFd, vnode: Vnode) -> bool {
     invalidate(device, vnode, -1, 0)
@@ -108,6 +113,10 @@ pub fn rename((dir, name): (Vnode, Name), (new_dir, new_name): (Vnode, Name)) ->
 /// Needs no name and takes no lock. Fails if the kernel lacks the vnode.
 #[expect(unsafe_code)]
 pub fn open(vnode: Vnode, flags: OFlags) -> io::Result<OwnedFd> {
+    if let Some(door) = SIDE_DOOR.get() {
+        let path = if vnode == Vnode::ROOT { door } else { &door.join(vnode.0.to_string()) };
+        return Ok(rustix::fs::open(path, flags, Mode::empty())?);
+    }
     let mut handle = [12, FILEID_INO64_GEN, (vnode.0 >> 32) as u32, vnode.0 as u32, 0];
     // SAFETY: the handle is as long as it says, and a descriptor that is returned is nobody else's.
     unsafe {

@@ -8,9 +8,7 @@
 use std::cell::{Cell, RefCell};
 use std::ops::{Range, RangeInclusive};
 use std::rc::Rc;
-use std::time::Duration;
 
-use futures::FutureExt;
 use futures::future::OptionFuture;
 use larkfs_fs::{Allocate, Attr, Handle, Place, Revocation, Seek, WriteMode};
 use larkfs_host::Signal;
@@ -21,9 +19,6 @@ use crate::kernel::SystemCall;
 use crate::pages::FilePages;
 use crate::types::Origin;
 use crate::vfs::Vfs;
-
-/// A node that runs no errands cannot take the inode's lock. It allows this long for the request of whoever has it.
-const ARRIVAL_TIME_MAX: Duration = Duration::from_millis(200);
 
 type Sizes = RefCell<Vec<RangeInclusive<u64>>>;
 
@@ -80,8 +75,8 @@ impl Vfs {
         let call = if is_clear { SystemCall::PLAIN_WRITE } else { self.kernel.system_call(origin).await };
         let appends = match call {
             SystemCall::Write { appends, .. } => appends.unwrap_or(has_o_append),
-            // io_uring may write on a thread's way out of any call. Without errands, former ends can be forgotten too soon.
-            _ if has_o_append => may_append || !self.kernel.abilities().runs_errands,
+            // io_uring may write on a thread's way out of any call.
+            _ if has_o_append => may_append,
             _ if !Box::pin(self.could_have_come_first(pages, handle, aim)).await => {
                 pages.writing.contest.renew(self.host.now());
                 Box::pin(self.settle_unasked(pages.vnode())).await;
@@ -117,12 +112,7 @@ impl Vfs {
         size: u64,
         revoke: Revocation,
     ) -> Result<Option<Attr>> {
-        // Without errands each refusal renews the former ends, so a program that repeated its call would never get through.
-        let is_in_doubt = match self.kernel.abilities().runs_errands {
-            true => self.was_end(pages, size).await,
-            false => self.is_kernels_end(pages, size).await,
-        };
-        if !is_in_doubt {
+        if !self.was_end(pages, size).await {
             return Ok(None);
         }
         let call = self.kernel.system_call(origin).await;
@@ -174,17 +164,13 @@ impl Vfs {
         scopeguard::guard(sizes, move |sizes| {
             let (vnode, sizes) = (pages.vnode(), Rc::downgrade(&sizes));
             let next_piece = pages.writing.former_ends.next_piece.get();
-            let runs_errands = self.kernel.abilities().runs_errands;
-            let passed = self.client.is_open_for_writing(vnode.ino()).then(|| match runs_errands {
-                true => self.kernel.touch(ErrandId::OTHER, vnode),
-                false => self.host.sleep(ARRIVAL_TIME_MAX).boxed_local(),
-            });
+            let passed = self
+                .client
+                .is_open_for_writing(vnode.ino())
+                .then(|| self.kernel.touch(ErrandId::OTHER, vnode));
             self.host.spawn(async move {
                 OptionFuture::from(passed).await;
                 let former = &pages.writing.former_ends;
-                if !runs_errands && former.is_locked.get() {
-                    return;
-                }
                 former.sizes.borrow_mut().retain(|it| !sizes.ptr_eq(&Rc::downgrade(it)));
                 former.next_piece.update(|it| it.filter(|_| it != next_piece));
                 former.changed.notify();

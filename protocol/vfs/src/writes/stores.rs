@@ -343,7 +343,7 @@ impl Vfs {
     /// Gives the client all stores that have been made. It takes no lock, since `rename` and `link` have the inode's.
     pub(crate) async fn drain(self: Rc<Self>, pages: Rc<FilePages>) {
         if pages.may_have_stores() {
-            match self.kernel.abilities().runs_errands {
+            match self.kernel.abilities().opens_by_handle {
                 true => self.kernel.write_pages(pages.vnode(), true).await,
                 false => self.detach(pages.sweep(WHOLE_FILE)).await,
             }
