@@ -231,7 +231,7 @@ impl File {
         let flags = WriteFlags { direct: self.has_direct_io(), append, sync, clears_set_ids: false };
         let locked = inode.lock.exclusive().await;
         let (mut at, mut data) = (if append { inode.size() } else { offset }, data.into());
-        let end = at + data.len() as u64;
+        let (start, end) = (at, at + data.len() as u64);
         let resizing = inode.resize_if(!flags.direct && end > inode.size());
         if flags.direct && thread.linux.settings.is_recent {
             thread.write_back(inode, at..end).await;
@@ -251,6 +251,9 @@ impl File {
                 }
                 false => self.write_through(&thread, at..at + len as u64, &mut data, flags).await?,
             };
+        }
+        if flags.direct && thread.linux.settings.is_recent {
+            thread.drop_pages(inode, start..end).await;
         }
         thread.linux.note_written(inode, end);
         drop((resizing, locked));

@@ -112,7 +112,9 @@ impl Vfs {
     }
 
     async fn attr_for(&self, errand: Errand, vnode: Vnode) -> Result<Attr> {
-        if let Errand::Refresh(_, attr) = errand {
+        if let Errand::Refresh(of, attr) = errand
+            && of == vnode
+        {
             return Ok(self.before_unlinks(vnode, self.with_newest_rights(vnode, *attr)));
         }
         let attr = match self.vnodes.with(vnode, |known| known.kind) {
@@ -130,7 +132,10 @@ impl Vfs {
             None => {}
             Some(Errand::ShowTimes) => return self.present_times(origin, vnode),
             Some(Errand::ShowRights(attr)) => return self.present_rights(origin, vnode, *attr),
-            Some(_) => return Err(Error::TryAgain),
+            Some(_) => {
+                self.pages.of(vnode).inspect(|pages| pages.writing.queued_touch.note_arrival());
+                return Err(Error::TryAgain);
+            }
         }
         let set = self.change_of(origin, vnode, change).await?;
         // The change may be made although its caller is killed, and no manager tells this node of its own changes.

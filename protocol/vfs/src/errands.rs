@@ -3,9 +3,12 @@
 use std::cell::{Cell, RefCell};
 use std::collections::BTreeMap;
 
+use futures::FutureExt;
+use futures::future::Shared;
 use larkfs_fs::Attr;
 
 use crate::ids::{ErrandId, Vnode};
+use crate::kernel::Finished;
 use crate::types::Origin;
 use crate::vnodes::Place;
 
@@ -25,6 +28,24 @@ pub(crate) enum Errand {
     Move(Box<(Attr, Place)>),
     /// No answer to it may change anything. An errand that has been given up is of this kind too.
     Other,
+}
+
+/// An errand that waits for an inode's lock serves all who ask for the like meanwhile, so that their threads do not pile up.
+#[derive(Default)]
+pub(crate) struct Queued(Cell<Option<Shared<Finished>>>);
+
+impl Queued {
+    pub fn join(&self, begin: impl FnOnce() -> Finished) -> Finished {
+        let waiting = self.0.take().filter(|it| it.clone().now_or_never().is_none());
+        let errand = waiting.unwrap_or_else(|| begin().shared());
+        self.0.set(Some(errand.clone()));
+        errand.boxed_local()
+    }
+
+    /// Its request may have come.
+    pub fn note_arrival(&self) {
+        self.0.take();
+    }
 }
 
 #[derive(Default)]

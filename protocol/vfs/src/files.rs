@@ -132,6 +132,9 @@ impl Vfs {
         let pages = self.pages.add_handle(vnode, fh);
         self.executables.add(vnode, fh, flags);
         pages.padding.note_reader(origin.thread);
+        if flags.access != AccessMode::WriteOnly {
+            pages.padding.note_handle_that_reads();
+        }
         // No token covers the pages of a closed file, so they are kept only if it is known not to have changed.
         let present = self.client.cached_attr(vnode.ino()).filter(|_| self.client.holds_map(vnode.ino()));
         let are_stale = self.vnodes.with(vnode, |known| {

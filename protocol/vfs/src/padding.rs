@@ -32,8 +32,8 @@ pub(crate) struct Padding {
     kernel: Rc<dyn Kernel>,
     vnode: Vnode,
     zeroes: RefCell<Option<Range<u64>>>,
-    /// The kernel may have yet to take the page in, and would then say that it is absent.
-    is_on_its_way: Cell<bool>,
+    /// Its absence proves nothing: the kernel may have yet to take it in, or have dropped it from under a reader.
+    must_be_seen: Cell<bool>,
     has_cached_handle: Cell<bool>,
     /// The answer to a write is about to raise the size.
     is_growing: Cell<bool>,
@@ -45,13 +45,13 @@ pub(crate) struct Padding {
 
 impl Padding {
     pub fn new(host: &Host, kernel: Rc<dyn Kernel>, vnode: Vnode) -> Padding {
-        let (zeroes, is_on_its_way, has_cached_handle, is_growing, taken_at, readers) = Default::default();
+        let (zeroes, must_be_seen, has_cached_handle, is_growing, taken_at, readers) = Default::default();
         Padding {
             host: host.clone(),
             kernel,
             vnode,
             zeroes,
-            is_on_its_way,
+            must_be_seen,
             has_cached_handle,
             is_growing,
             taken_at,
@@ -61,6 +61,10 @@ impl Padding {
 
     pub fn note_cached_handle(&self) {
         self.has_cached_handle.set(true);
+    }
+
+    pub fn note_handle_that_reads(&self) {
+        self.must_be_seen.set(true);
     }
 
     pub fn has_cached_handle(&self) -> bool {
@@ -96,7 +100,7 @@ impl Padding {
     pub fn note_fill(&self, zeroes: Range<u64>) {
         // If there was such a page already, the kernel has dropped it unasked.
         self.note_removal();
-        self.is_on_its_way.set(true);
+        self.must_be_seen.set(true);
         self.add(zeroes);
     }
 
@@ -136,10 +140,10 @@ impl Padding {
         let Some(Range { start, .. }) = self.zeroes.borrow().clone().filter(is_one_page) else { return };
         let evicted = async {
             for tries in 0..EVICTIONS_MAX {
-                if self.is_on_its_way.get() && self.kernel.has_page(self.vnode, start).await {
-                    self.is_on_its_way.set(false);
+                if self.must_be_seen.get() && self.kernel.has_page(self.vnode, start).await {
+                    self.must_be_seen.set(false);
                 }
-                if !self.is_on_its_way.get()
+                if !self.must_be_seen.get()
                     && self.kernel.evict(self.vnode, start - start % PAGE_BYTES..u64::MAX).await
                 {
                     self.zeroes.take();

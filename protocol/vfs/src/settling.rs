@@ -224,7 +224,7 @@ impl Vfs {
     /// written over, and counts as the taker for as long as it may yet raise the size.
     async fn await_taking(&self, vnode: Vnode) {
         let taker = || self.vnodes.get(vnode, |known| known.imposed_on).flatten();
-        let Some(mut passed) = taker().map(|_| self.kernel.touch(ErrandId::OTHER, vnode)) else { return };
+        let Some(mut passed) = taker().map(|_| self.pass_lock(vnode)) else { return };
         let (give_up_at, mut hurry_at) = (self.host.now() + PATIENCE, self.host.now() + STUCK_AFTER);
         while self.host.timeout(PEEK_INTERVAL, &mut passed).await.is_err()
             && let Some(thread) = taker()
@@ -242,6 +242,12 @@ impl Vfs {
                 return self.settle_afresh_after(vnode, passed);
             }
         }
+    }
+
+    /// Ends after whoever has the inode's lock now has let go of it.
+    pub(crate) fn pass_lock(&self, vnode: Vnode) -> Finished {
+        let touch = || self.kernel.touch(ErrandId::OTHER, vnode);
+        self.pages.of(vnode).map_or_else(touch, |pages| pages.writing.queued_touch.join(touch))
     }
 
     async fn may_yet_raise(&self, vnode: Vnode) -> bool {
@@ -459,7 +465,7 @@ impl Vfs {
 
     /// For a call that leaves the kernel's copy wrong, and has the inode's lock until it has done so.
     pub(crate) fn settle_after_lock(&self, vnode: Vnode) {
-        self.settle_afresh_after(vnode, self.kernel.touch(ErrandId::OTHER, vnode));
+        self.settle_afresh_after(vnode, self.pass_lock(vnode));
     }
 
     /// The same for a call that has been given up, and whose truncation may be on its way.
@@ -527,7 +533,7 @@ impl Vfs {
         }
         self.note_shown(vnode, &attr);
         let is_old = self.vnodes.with(vnode, |known| {
-            known.is_shrinking |= attr.size < *known.sizes.end() && self.pages.of(vnode).is_some();
+            known.is_shrinking |= attr.size < *known.sizes.end();
             (known.imposed_on, known.sizes) = (Some(origin.thread), attr.size..=attr.size);
             // Other callers must not go by new rights before this one has taken them in.
             known.rights.take_if(|it| *it != rights_of(&attr));

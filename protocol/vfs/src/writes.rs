@@ -56,6 +56,7 @@ pub use self::shares::{Payload, UNCOUNTED_BYTES_MAX, UNSPILLED_BYTES_MAX};
 use self::stores::Stores;
 use self::strays::{CachedWrite, Strays};
 use self::witnesses::Witnesses;
+use crate::errands::Queued;
 use crate::error::{Error, Result};
 use crate::ids::{Fh, Vnode};
 use crate::kernel::SystemCall;
@@ -95,6 +96,8 @@ pub(crate) struct Writing {
     pub noted_aim: Cell<Option<Noted>>,
     pub originals: Originals,
     pauses: Pauses,
+    pub queued_fsync: Queued,
+    pub queued_touch: Queued,
     pub stores: Stores,
     pub strays: Strays,
     pub witnesses: Witnesses,
@@ -264,9 +267,13 @@ impl Vfs {
         self.lengthen_first(&pages, &attr).await;
         // The kernel would clear the rest of the last page, even in a pipe or a socket that has it.
         let last = attr.size..attr.size.next_multiple_of(PAGE_BYTES);
-        if pages.may_have(&last) && self.kernel_sizes(vnode) != (attr.size..=attr.size) {
-            let patience = if pages.may_have_stores() { STUCK_AFTER } else { PATIENCE };
-            let _or_it_is_dirty = self.host.timeout(patience, self.detach(pages.sweep(last))).await;
+        // It would also take a padded page by force, for which the next growth would have to wait.
+        let padded = pages.padding.start().filter(|&start| start > attr.size).map(|start| start..u64::MAX);
+        for bytes in padded.into_iter().chain([last]) {
+            if pages.may_have(&bytes) && self.kernel_sizes(vnode) != (attr.size..=attr.size) {
+                let patience = if pages.may_have_stores() { STUCK_AFTER } else { PATIENCE };
+                let _or_it_is_dirty = self.host.timeout(patience, self.detach(pages.sweep(bytes))).await;
+            }
         }
         Ok(attr)
     }

@@ -4,19 +4,17 @@
 //! that had begun when it came. `LARKFS_SEEDS=100..200` runs other seeds.
 
 use std::cell::{Cell, RefCell};
-use std::ops::Range;
 use std::rc::Rc;
 use std::time::Duration;
 
 use fastrand::Rng;
 use larkfs_fs::Refusal;
-use larkfs_kernel::{File, Program, Settings};
+use larkfs_kernel::{File, Program};
 use larkfs_vfs::{AccessMode, Error, OpenFlags, RenameMode};
 use larkfs_world::World;
 
-use crate::cluster::{ARTIST, LEASE_ENDS, Workstation, cluster_with, flags, mode};
+use crate::cluster::{ARTIST, LEASE_ENDS, Workstation, flags, for_each_seed_with, mode};
 
-const SEEDS: Range<u64> = 0..8;
 const CHANGES: usize = 60;
 const READERS: usize = 6;
 const STALL_MAX: Duration = Duration::from_millis(40);
@@ -24,19 +22,7 @@ const CALL_TIME_MAX: Duration = Duration::from_secs(20);
 const FILE_BYTES_MAX: usize = 40_000;
 
 fn for_each_seed(test: impl Fn(&World, &[Workstation], &mut Rng)) {
-    let chosen = std::env::var("LARKFS_SEEDS").ok().map(|range| {
-        let (start, end) = range.split_once("..").expect("LARKFS_SEEDS must be a range");
-        start.parse().unwrap()..end.parse().unwrap()
-    });
-    let fails = |&seed: &u64| {
-        let run = std::panic::AssertUnwindSafe(|| {
-            let (world, stations) =
-                cluster_with(Settings { seed, is_recent: seed % 2 == 1, stall_max: STALL_MAX });
-            test(&world, &stations, &mut world.random())
-        });
-        std::panic::catch_unwind(run).inspect_err(|_| eprintln!("that was seed {seed}")).is_err()
-    };
-    assert_eq!(Vec::from_iter(chosen.unwrap_or(SEEDS).filter(fails)), [], "these seeds failed");
+    for_each_seed_with(STALL_MAX, test)
 }
 
 /// The states that the changes have led to, in order.

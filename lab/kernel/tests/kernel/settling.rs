@@ -3,8 +3,9 @@
 use std::time::Duration;
 
 use larkfs_kernel::{BusError, Settings};
+use larkfs_vfs::{AccessMode, AttrChange, OpenFlags};
 
-use crate::cluster::{cluster, cluster_with};
+use crate::cluster::{Workstation, cluster, cluster_with, flags, for_each_seed_with};
 
 #[test]
 fn a_mapping_shows_a_save_as_soon_as_that_has_returned() {
@@ -68,4 +69,49 @@ fn the_pages_of_a_closed_file_are_kept_only_if_it_has_not_changed() {
     assert_eq!([read(), read()], [(b"first".to_vec(), 5), (b"first".to_vec(), 0)]);
     writer.overwrite("texture", "later");
     assert_eq!(read(), (b"later".to_vec(), 5));
+}
+
+/// The node is not told when the answer to a truncation has been taken in, and the file may have been opened by then.
+#[test]
+fn a_file_that_is_often_closed_shows_no_zeroes_amid_appends_and_truncations() {
+    const KEPT_BYTES: u64 = 6000;
+    for_each_seed_with(Duration::from_millis(80), |world, stations, random| {
+        stations[0].save("log", [1; KEPT_BYTES as usize]);
+        let roles = [(2, "append"), (2, "truncate"), (1, "truncate"), (2, "send"), (2, "send")];
+        let programs = roles.map(|(index, role)| {
+            let Workstation { computer, linux, .. } = &stations[index];
+            let (it, host, mut random) = (linux.program(0), computer.host(), random.fork());
+            let end = host.now() + Duration::from_secs(30);
+            computer.spawn(async move {
+                while host.now() < end {
+                    if role == "truncate" {
+                        let cut = AttrChange { size: Some(KEPT_BYTES), ..AttrChange::default() };
+                        it.set_attr("log", cut).await.unwrap();
+                    } else if role == "append" {
+                        let file = it
+                            .open("log", OpenFlags { append: true, ..flags(AccessMode::WriteOnly) })
+                            .await
+                            .unwrap();
+                        for _ in 0..random.usize(1..4) {
+                            file.write(0, vec![1; random.usize(1..9000)]).await.unwrap();
+                        }
+                        file.close().await.unwrap();
+                    } else {
+                        let file = it.open("log", OpenFlags::default()).await.unwrap();
+                        // An error is W10's, which `loads` tests.
+                        let sent = file.send(0, 1 << 20).await.unwrap_or_default();
+                        // A truncation on this machine clears its last page under a reader, as on a local disk.
+                        assert!(
+                            !sent.iter().skip(8192).any(|&byte| byte == 0),
+                            "zeroes among {}",
+                            sent.len()
+                        );
+                        file.close().await.unwrap();
+                    }
+                    host.sleep(Duration::from_millis(random.u64(..60))).await;
+                }
+            })
+        });
+        assert!(world.run_until(Duration::from_secs(90), || programs.iter().all(|it| it.is_ready())));
+    });
 }

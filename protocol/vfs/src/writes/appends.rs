@@ -14,7 +14,7 @@ use larkfs_fs::{Allocate, Attr, Handle, Place, Revocation, Seek, WriteMode};
 use larkfs_host::Signal;
 
 use crate::error::{Error, Result};
-use crate::ids::{ErrandId, Vnode};
+use crate::ids::Vnode;
 use crate::kernel::SystemCall;
 use crate::pages::FilePages;
 use crate::types::Origin;
@@ -164,10 +164,7 @@ impl Vfs {
         scopeguard::guard(sizes, move |sizes| {
             let (vnode, sizes) = (pages.vnode(), Rc::downgrade(&sizes));
             let next_piece = pages.writing.former_ends.next_piece.get();
-            let passed = self
-                .client
-                .is_open_for_writing(vnode.ino())
-                .then(|| self.kernel.touch(ErrandId::OTHER, vnode));
+            let passed = self.client.is_open_for_writing(vnode.ino()).then(|| self.pass_lock(vnode));
             self.host.spawn(async move {
                 OptionFuture::from(passed).await;
                 let former = &pages.writing.former_ends;

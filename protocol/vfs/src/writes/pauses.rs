@@ -17,6 +17,7 @@ use larkfs_host::{Signal, Task};
 
 use crate::error::Result;
 use crate::ids::Vnode;
+use crate::kernel::Finished;
 use crate::pages::{FilePages, STUCK_AFTER, WHOLE_FILE};
 use crate::settling::PATIENCE;
 use crate::vfs::Vfs;
@@ -83,7 +84,7 @@ impl Vfs {
             && !is_paused()
         {
             let (is_idle, began) = (pin!(pauses.changed.wait_until(is_paused)), self.host.now());
-            let mut paused = select(is_idle, self.kernel.fsync(pages.vnode()));
+            let mut paused = select(is_idle, self.take_lock(&pages));
             while self.host.timeout(PATIENCE, &mut paused).await.is_err() {
                 // Any other holder of the lock may be waiting for the machine that waits for this.
                 let is_writing = !pages.padding.is_allowed() || !pages.writing.last_aim.borrow().is_empty();
@@ -107,7 +108,8 @@ impl Vfs {
     /// Waits until each of those calls has sent its last part, or has let go of the inode's lock.
     pub async fn finish_calls(&self) {
         let finish = async |vnode| {
-            let (Some(pages), mut locked) = (self.pages.of(vnode), self.kernel.fsync(vnode)) else { return };
+            let Some(pages) = self.pages.of(vnode) else { return };
+            let mut locked = self.take_lock(&pages);
             let is_unfinished = &pages.writing.pauses.is_unfinished;
             while is_unfinished.get() && self.host.timeout(LOOK_INTERVAL, &mut locked).await.is_err() {}
             is_unfinished.set(false);
@@ -145,7 +147,7 @@ impl Vfs {
         // Without the token, whoever has the lock may be waiting for a fill.
         let patience = if self.client.holds_map(vnode.ino()) { PATIENCE } else { STUCK_AFTER };
         let truncates = pin!(pages.writing.stores.until_held_back());
-        let locked = select(select(is_decided, truncates), self.kernel.fsync(vnode));
+        let locked = select(select(is_decided, truncates), self.take_lock(&pages));
         let cannot_lock = matches!(self.host.timeout(patience, locked).await, Ok(Either::Right(_)));
         // A truncation here sets the size itself.
         if !pauses.has_lock.get() && !cannot_lock && !pages.writing.stores.are_held_back() {
@@ -195,10 +197,15 @@ impl Vfs {
         true
     }
 
+    fn take_lock(&self, pages: &FilePages) -> Finished {
+        pages.writing.queued_fsync.join(|| self.kernel.fsync(pages.vnode()))
+    }
+
     /// Serves the node's own `fsync`. In a lapse no write gets a token anyway, and one that waited for the lock could not be killed.
     pub(super) async fn keep_paused(&self, vnode: Vnode) {
         if let Some(pages) = self.pages.of(vnode) {
             let (pauses, _idle) = (&pages.writing.pauses, pages.writing.pauses.idle());
+            pages.writing.queued_fsync.note_arrival();
             pauses.has_lock.set(true);
             scopeguard::defer!(pauses.has_lock.set(false));
             select(pin!(pauses.changed.wait_until(|| pauses.wanted.get() == 0)), pin!(self.until_lapse()))
