@@ -357,6 +357,11 @@ impl Client {
         self.parts.files.has_writes(ino)
     }
 
+    /// Undoes the file's last write, of so many bytes, whose save has failed. False if it is not alone in its batch.
+    pub fn take_back_append(&self, ino: Ino, bytes: usize) -> bool {
+        self.parts.files.file(ino).is_some_and(|file| self.parts.writer.take_back_append(&file, bytes))
+    }
+
     /// Short only at the end of the file.
     pub async fn read(&self, handle: Handle, offset: u64, len: usize) -> Result<Rope> {
         self.parts.reader.read(handle, offset, len, Versions::One).await

@@ -100,6 +100,8 @@ pub(crate) struct Writing {
     pub queued_touch: Queued,
     pub stores: Stores,
     pub strays: Strays,
+    /// The thread and the length of the last write, if that is a synchronous append whose `FSYNC` is to come.
+    awaiting_fsync: Cell<Option<(u32, usize)>>,
     pub witnesses: Witnesses,
 }
 
@@ -144,8 +146,8 @@ impl Vfs {
         });
         let unanswered = scopeguard::guard((), |()| self.host.spawn(pages.sweep(aim.clone())));
         let (mut stale, mut _overwriting) = (is_cached.then(|| aim.clone()), None);
-        let mut _growing = None;
-        let written = async {
+        let (mut growing, mut overtaken) = (None, None);
+        let written: Result<()> = async {
             let vet = is_cached.then(|| pages.writing.cuts.vet(offset));
             let (data, _share) = self.admit(origin.uid, data).await?;
             vet.map_or(Ok(()), |vet| vet(&data))?;
@@ -154,9 +156,14 @@ impl Vfs {
             if is_cached {
                 self.allow_for_sweep(vnode, len.next_multiple_of(PAGE_BYTES)).await?;
             }
+            let earlier_pieces = pages.writing.awaiting_fsync.take().filter(|it| it.0 == origin.thread);
             let may_be_later_piece = pages.writing.pauses.is_unfinished.get();
             let is_sync = flags.sync || self.may_lack_descriptor(origin, &pages, fh, &aim).await;
             let closer = pages.writing.closes.closer(fh);
+            // So that an append can be taken back by itself.
+            if flags.sync && is_cached && earlier_pieces.is_none() {
+                self.client.save(vnode.ino()).await?;
+            }
             self.client.wait_for_room(handle, data.len()).await?;
             let place = self.place(origin, &pages, handle, &aim, flags.append).await?;
             pages.writing.strays.are_likely.update(|are| are || is_cached && place == Place::End);
@@ -181,7 +188,7 @@ impl Vfs {
             let start = if place == Place::End { self.client.size(vnode.ino()) } else { Some(offset) };
             let lands = start.map_or(aim.clone(), |start| start..start + len);
             let least_size = lands.end.min(*self.kernel_sizes(vnode).start());
-            _growing = (aim.end > least_size).then(|| pages.padding.begin_growth());
+            growing = (aim.end > least_size).then(|| pages.padding.begin_growth());
             stale = (!is_cached || start != Some(offset)).then(|| {
                 _overwriting = Some(Stores::ignore(&pages, lands.clone()));
                 offset.min(lands.start)..aim.end.max(lands.end)
@@ -194,6 +201,10 @@ impl Vfs {
                 false => Saving::Later,
             };
             self.client.write(handle, place, data, revoke, saving).await?;
+            let so_far = earlier_pieces.map_or(0, |it| it.1) + len as usize;
+            pages.writing.awaiting_fsync.set(awaits_fsync.then_some((origin.thread, so_far)));
+            overtaken =
+                (place == Place::End && *self.kernel_sizes(vnode).end() > offset).then_some(may_go_on);
             if pages.writing.closes.closer(fh) != closer
                 && self.may_lack_descriptor(origin, &pages, fh, &aim).await
             {
@@ -216,7 +227,13 @@ impl Vfs {
             self.note_aim(&pages, origin.thread, aim.clone());
         }
         ScopeGuard::into_inner(unanswered);
-        written.inspect(|()| self.note_growth(vnode, aim.end))
+        written?;
+        self.note_growth(vnode, aim.end);
+        if let Some(may_go_on) = overtaken {
+            drop(growing);
+            Box::pin(self.reach_own_append(vnode, may_go_on)).await;
+        }
+        Ok(())
     }
 
     /// The file may be shorter by the time that the writer raises the kernel's size, and this process may have died.
@@ -278,7 +295,7 @@ impl Vfs {
         Ok(attr)
     }
 
-    pub async fn fsync(&self, _: Origin, vnode: Vnode, fh: Fh) -> Result<()> {
+    pub async fn fsync(&self, origin: Origin, vnode: Vnode, fh: Fh) -> Result<()> {
         self.note_locked(vnode);
         if fh == Fh::OF_ERRANDS {
             self.keep_paused(vnode).await;
@@ -288,7 +305,15 @@ impl Vfs {
         let _locked = (pages.writing.former_ends.begin_request(), pages.writing.pauses.idle());
         pages.writing.contest.end();
         self.hear_witnesses(&pages).await;
-        Ok(self.client.fsync(self.handle_after_stores(vnode, fh).await).await?)
+        let append = pages.writing.awaiting_fsync.take().filter(|it| it.0 == origin.thread);
+        let saved = self.client.fsync(self.handle_after_stores(vnode, fh).await).await;
+        // Its call is about to fail, and will be made again.
+        if saved.is_err() && append.is_some_and(|(_, bytes)| self.client.take_back_append(vnode.ino(), bytes))
+        {
+            self.sweep_with_stores(&pages, WHOLE_FILE).await;
+            self.settle_after_lock(vnode);
+        }
+        Ok(saved?)
     }
 
     /// Comes with each `close`. Also lets go of the `fcntl` locks that `lock_owner` has on the file.

@@ -2,18 +2,21 @@
 
 A program appends numbered records with O_APPEND and O_DSYNC until the cluster is full. A punch of its first record is
 refused too. Room is freed, and the program writes the refused record again. Each record must then be there once.
+With `by_flag` it appends by RWF_APPEND, and Linux splits each record at the end of its first page.
 """
 import ctypes, errno, os, shutil, sys, tempfile, time
 from pathlib import Path
 import common
 
-RECORD_BYTES, PUNCH_HOLE = 256 << 10, 3
+BY_FLAG = sys.argv[1:] == ["by_flag"]
+RECORD_BYTES, PUNCH_HOLE = (256 << 10) + 4 * BY_FLAG, 3
 libc = ctypes.CDLL(None, use_errno=True)
 
 
 def append(file, number):
+    record = number.to_bytes(4) * (RECORD_BYTES // 4)
     try:
-        return os.write(file, number.to_bytes(4) * (RECORD_BYTES // 4)) == RECORD_BYTES
+        return (os.pwritev(file, [record], 0, os.RWF_APPEND) if BY_FLAG else os.write(file, record)) == RECORD_BYTES
     except OSError as error:
         assert error.errno == errno.ENOSPC
         return False
@@ -22,7 +25,7 @@ def append(file, number):
 def try_it(cluster):
     first, second = cluster.mounts[:2]
     Path(second, "old").write_bytes(os.urandom(40 << 20))
-    file, count = os.open(f"{first}/log", os.O_CREAT | os.O_WRONLY | os.O_APPEND | os.O_DSYNC), 0
+    file, count = os.open(f"{first}/log", os.O_CREAT | os.O_WRONLY | os.O_DSYNC | (0 if BY_FLAG else os.O_APPEND)), 0
     while append(file, count + 1):
         count += 1
     other = os.open(f"{first}/log", os.O_WRONLY)

@@ -26,6 +26,13 @@ impl Writer {
         self.commit_or_take_back(file, call, user, [], None, Revocation::Nothing).await
     }
 
+    pub fn take_back_append(&self, file: &File, bytes: usize) -> bool {
+        let is_taken =
+            file.buffer.borrow_mut().batches.pop_back_if(|it| !it.sent && it.bytes == bytes).is_some();
+        file.note_change();
+        is_taken
+    }
+
     pub(super) async fn commit_or_take_back(
         &self,
         file: &Rc<File>,

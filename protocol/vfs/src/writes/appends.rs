@@ -17,6 +17,7 @@ use crate::error::{Error, Result};
 use crate::ids::Vnode;
 use crate::kernel::SystemCall;
 use crate::pages::FilePages;
+use crate::settling::PATIENCE;
 use crate::types::Origin;
 use crate::vfs::Vfs;
 
@@ -94,6 +95,20 @@ impl Vfs {
         }
         former.next_piece.set(appends.then_some((aim.end, origin.thread)));
         Ok(if appends { Place::End } else { Place::At(offset) })
+    }
+
+    /// For an append that lands behind another machine's save, and so past the size that its call is about to set. A further
+    /// piece must not be kept waiting.
+    pub(super) async fn reach_own_append(&self, vnode: Vnode, may_go_on: bool) {
+        let reached = async {
+            let attr = self.client.peek(vnode.ino()).await.ok()?;
+            (attr.size <= *self.kernel_sizes(vnode).start() || self.settle_size(vnode, &attr).await)
+                .then_some(())
+        };
+        if may_go_on || !matches!(self.host.timeout(PATIENCE, reached).await, Ok(Some(()))) {
+            let vfs = self.shared();
+            self.host.spawn(async move { vfs.settle_unasked(vnode).await });
+        }
     }
 
     /// For a write that has been placed where it aimed.
