@@ -26,6 +26,17 @@ def by_call_flag(path):
     return file, lambda data: os.pwritev(file, [data], 0, os.RWF_APPEND)
 
 
+def by_offset(path):
+    """It leaves room for the other save. Linux takes that for a hole, and clears the rest of its last page."""
+    file, offsets = os.open(path, os.O_RDWR), [0]
+
+    def write(data):
+        offsets.append(len(data) + len(SAVED))
+        return os.pwrite(file, data, offsets[-2])
+
+    return file, write
+
+
 def by_read(file):
     return lambda start: os.pread(file.fileno(), len(SAVED), start)
 
@@ -44,11 +55,18 @@ def by_later_mapped_pages(file):
     return lambda start: look(start + -start % PAGE)[: len(SAVED) - PAGE]
 
 
-def append_while_away(a, b, ways, fault_kind, roads=(by_read, by_sendfile, by_mapping)):
-    def watch(name, look, old_end, is_done):
-        assert may_look.wait(WAIT_SECONDS_MAX)
+def by_mapping_at_last(file):
+    """The first load has the page filled during the lapse."""
+    look = by_mapping(file)
+    return lambda start: (look(start), file.read(1), look(start))[-1]
+
+
+def append_while_away(a, b, ways, fault_kind, roads=(by_read, by_sendfile, by_mapping), stats=(False, True)):
+    def watch(name, look, when, old_end, is_done):
+        assert may_look[when].wait(WAIT_SECONDS_MAX)
         while not is_done.is_set():
-            assert SAVED.startswith(seen := look(old_end)), f"{name}: {seen.count(b'A')} appended bytes at the old end"
+            seen = look(old_end)
+            assert SAVED.startswith(seen), f"{name}: {len(seen) - seen.count(b's')} wrong bytes at the old end"
             time.sleep(0.0002)
 
     def write(append, is_done):
@@ -58,25 +76,25 @@ def append_while_away(a, b, ways, fault_kind, roads=(by_read, by_sendfile, by_ma
         finally:
             is_done.set()
 
-    may_append, may_look, programs, old_ends = Event(), Event(), [], {}
+    may_append, may_look, programs, old_ends = Event(), {"before": Event(), "after": Event()}, [], {}
     # After a `stat`, Linux asks for the file's capabilities between taking the size and copying the bytes.
-    cases = itertools.product(ways, roads, (PAGE, PAGE + 100), (False, True))
-    for way, road, old_end, stats in cases:
-        name, is_done = f"{way.__name__}-{road.__name__}-{old_end}-{stats}", Event()
+    cases = itertools.product(ways, roads, (PAGE, PAGE + 100), stats, may_look)
+    for way, road, old_end, has_stat, when in cases:
+        name, is_done = f"{way.__name__}-{road.__name__}-{old_end}-{has_stat}-{when}", Event()
         old_ends[name] = old_end
         (a / name).touch()
         with opened(b / name, "rb") as reader:
-            programs.append(start(watch, name, road(reader), old_end, is_done))
+            programs.append(start(watch, name, road(reader), when, old_end, is_done))
         file, append = way(b / name)
         append(b"o" * old_end), os.fsync(file)
-        if stats:
+        if has_stat:
             os.fstat(file)
         programs.append(start(write, append, is_done))
         os.close(file)
     with down(1, by=fault_kind):
         for name, old_end in old_ends.items():
             save(a / name, SAVED, old_end)
-        for event in (may_append, may_look):
+        for event in (may_look["before"], may_append, may_look["after"]):
             event.set(), time.sleep(0.3)
     finish(*programs)
     for name, old_end in old_ends.items():
@@ -102,6 +120,18 @@ def a_cached_append_never_shows_at_the_end_from_before_a_pause(a, b, *_):
 @open_bug("W52")
 def a_cached_append_never_shows_in_the_mapped_page_of_the_old_end(a, b, *_):
     append_while_away(a, b, [by_fcntl, by_call_flag], "pause", [by_mapping])
+
+
+@root_scenario
+def a_write_past_the_end_from_before_a_cut_clears_no_saved_byte(a, b, *_):
+    append_while_away(a, b, [by_offset], "cut", (by_read, by_sendfile, by_mapping_at_last))
+    append_while_away(a, b, [by_offset], "cut", [by_mapping], stats=[True])
+
+
+@root_scenario
+@open_bug("W52")
+def a_write_past_an_old_end_clears_no_mapped_byte_though_no_stat_came_before(a, b, *_):
+    append_while_away(a, b, [by_offset], "pause", [by_mapping], stats=[False])
 
 
 def append_from_two_machines(dirs, way, road):

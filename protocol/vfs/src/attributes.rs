@@ -199,6 +199,12 @@ impl Vfs {
             Some(_) => Err(Refusal::NoXattr.into()),
             None => self.client.getxattr(vnode.ino(), name).await,
         };
+        if name == CAPABILITY_XATTR
+            && origin.errand.is_none()
+            && let Some(pages) = self.pages.of(vnode).filter(|it| !self.has_caught_up(it))
+        {
+            Box::pin(self.catch_up_for_write(origin, pages)).await;
+        }
         // The kernel keeps an ACL, and even that there is none, until the gate is next shut.
         if name.starts_with(ACLS.as_bytes()) && (origin.errand.is_some() || !self.gates.may_be_open(vnode)) {
             self.kernel.expire(vnode);

@@ -221,6 +221,7 @@ impl Vfs {
                     && (self.client.is_busy(handle) || is_written_directly())
             }
         };
+        pages.writing.strays.are_likely.update(|are| are || flags.append && !direct_io);
         match direct_io {
             true => pages.note_direct_handle(),
             false => pages.padding.note_cached_handle(),

@@ -145,7 +145,9 @@ impl Vfs {
             )
         });
         let unanswered = scopeguard::guard((), |()| self.host.spawn(pages.sweep(aim.clone())));
-        let (mut stale, mut _overwriting) = (is_cached.then(|| aim.clone()), None);
+        let old_end =
+            pages.writing.former_ends.lowest().unwrap_or(u64::MAX).min(*self.kernel_sizes(vnode).start());
+        let (mut stale, mut _overwriting) = (is_cached.then(|| offset.min(old_end)..aim.end), None);
         let (mut growing, mut overtaken) = (None, None);
         let written: Result<()> = async {
             let vet = is_cached.then(|| pages.writing.cuts.vet(offset));
@@ -193,6 +195,10 @@ impl Vfs {
                 _overwriting = Some(Stores::ignore(&pages, lands.clone()));
                 offset.min(lands.start)..aim.end.max(lands.end)
             });
+            // The kernel has taken another machine's save for a hole.
+            if is_cached && old_end < offset && self.client.size(vnode.ino()).is_none_or(|it| it > old_end) {
+                stale = Some(stale.clone().map_or(old_end..aim.end, |it| it.start.min(old_end)..it.end));
+            }
             let revoke = revocation(flags.clears_set_ids);
             let saving = match is_sync && !awaits_fsync {
                 false if may_go_on => Saving::WithNext,

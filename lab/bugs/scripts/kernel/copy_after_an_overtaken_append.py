@@ -8,7 +8,8 @@ from common import *
 
 def case(cluster):
     here, there = (Path(mount, "log") for mount in cluster.mounts[:2])
-    file, ring, held = os.open(here, os.O_WRONLY | os.O_CREAT | os.O_APPEND), asynchronous.LastingRing(), asynchronous.HeldBytes(b"three")
+    file = os.open(here, os.O_WRONLY | os.O_CREAT | os.O_APPEND)
+    ring, held = asynchronous.LastingRing(), asynchronous.HeldBytes(b"three")
     os.write(file, b"one "), os.fsync(file)
     log, copy = os.open(here, os.O_RDONLY), os.memfd_create("copy")
     ring.begin_write(file, held, 0, 0), held.await_use()

@@ -47,6 +47,10 @@ impl FormerEnds {
         })
     }
 
+    pub fn lowest(&self) -> Option<u64> {
+        self.sizes.borrow().iter().filter_map(|sizes| sizes.borrow().iter().map(|it| *it.start()).min()).min()
+    }
+
     pub fn note_growth(&self, end: u64) {
         self.sizes.borrow().iter().for_each(|sizes| sizes.borrow_mut().push(end..=end));
     }

@@ -3,6 +3,8 @@
 //! Linux copies an append into the pages at its own end before it sends the request. If another machine has moved that end,
 //! the bytes are **strays**, and nothing but the kernel's size hides them. Handles that are opened to append have direct I/O
 //! where that can be mapped. For all others, the size rises only once the call has no further piece and its pages have gone.
+//!
+//! A cached write that begins past the kernel's end makes strays too: it zeroes the rest of that end's page.
 
 use std::any::Any;
 use std::cell::{Cell, RefCell};
@@ -12,7 +14,7 @@ use std::rc::Rc;
 use futures::FutureExt;
 
 use crate::kernel::SystemCall;
-use crate::pages::{FilePages, PAGE_BYTES, STUCK_AFTER, overlap};
+use crate::pages::{FilePages, PAGE_BYTES, STUCK_AFTER};
 use crate::settling::{PATIENCE, PEEK_INTERVAL};
 use crate::types::Origin;
 use crate::vfs::Vfs;
@@ -30,6 +32,8 @@ pub(crate) struct Strays {
     unanswered: RefCell<Option<CachedWrite>>,
     /// A cached write has been known to append.
     pub are_likely: Cell<bool>,
+    /// A plain write has the inode's lock, and has yet to look at the size.
+    awaits_size: Cell<bool>,
     /// The size has stayed for a call that may be waiting for another machine's save. That save must not wait for the size.
     pub hold_size: Cell<bool>,
 }
@@ -57,12 +61,16 @@ impl Vfs {
         }
         let (old_end, began) = (*self.kernel_sizes(vnode).start(), self.host.now());
         let pause = self.shared().pause_for_resizing(pages.clone()).map(Rc::new).boxed_local().shared();
-        while pause.clone().now_or_never().is_none() && !pages.is_changing() {
+        while pause.clone().now_or_never().is_none() && !pages.is_changing() && !strays.awaits_size.get() {
             // Whoever has the inode's lock may be an appender that waits for this fill, which then goes first if it can.
             let awaits_fill = pages.is_filling(&(old_end..old_end + 1));
             if self.host.now() - began >= if awaits_fill { STUCK_AFTER } else { PATIENCE } {
                 strays.hold_size.set(awaits_fill && (strays.are_likely.get() || !self.has_caught_up(pages)));
                 if strays.hold_size.get() || awaits_fill && self.client.holds_map(vnode.ino()) {
+                    if self.client.holds_map(vnode.ino()) {
+                        // So that it goes as soon as the caller has had it.
+                        drop(self.kernel.drop_pages(vnode, old_end..old_end + 1));
+                    }
                     return None;
                 }
                 tracing::debug!(?vnode, awaits_fill, "the size rises with no pause");
@@ -71,18 +79,34 @@ impl Vfs {
             let _or_a_request_has_come = self.host.timeout(PEEK_INTERVAL, pause.clone()).await;
         }
         let unanswered = || strays.unanswered.borrow().clone();
-        if let Some(write) = unanswered().filter(|it| overlap(&it.aim, &(old_end..size))) {
-            let goes_on = write.aim.end.is_multiple_of(PAGE_BYTES) && self.appends(&write).await;
+        if let Some(write) = unanswered().filter(|it| it.aim.end > old_end) {
+            let goes_on = write.aim.start < size
+                && write.aim.end.is_multiple_of(PAGE_BYTES)
+                && self.appends(&write).await;
             strays.hold_size.set(goes_on && unanswered().is_some());
             if goes_on {
                 return None;
             }
             let _or_one_is_dirty =
-                self.host.timeout(PATIENCE, self.detach(pages.sweep(write.aim.clone()))).await;
+                self.host.timeout(PATIENCE, self.detach(pages.sweep(old_end..write.aim.end))).await;
             strays.unanswered.borrow_mut().take_if(|it| *it == write)?;
         }
         strays.hold_size.set(false);
         Some(Box::new(pause))
+    }
+
+    /// Linux asks for a file's capabilities after it has placed an append, but before a plain write looks at the size. It does
+    /// so whenever it has taken attributes in since the last write.
+    pub(crate) async fn catch_up_for_write(&self, origin: Origin, pages: Rc<FilePages>) {
+        let (vnode, strays) = (pages.vnode(), &pages.writing.strays);
+        if let SystemCall::Write { appends, .. } = self.kernel.system_call(origin).await
+            && !appends.unwrap_or(strays.are_likely.get())
+            && self.client.peek(vnode.ino()).await.is_ok_and(|it| it.size > *self.kernel_sizes(vnode).start())
+        {
+            strays.awaits_size.set(true);
+            scopeguard::defer!(strays.awaits_size.set(false));
+            let _or_its_write_sweeps = self.host.timeout(4 * PATIENCE, self.settle_unasked(vnode)).await;
+        }
     }
 
     async fn appends(&self, write: &CachedWrite) -> bool {
