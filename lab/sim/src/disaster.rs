@@ -288,9 +288,13 @@ fn accept_loss(studio: &mut Studio) -> Result<BTreeSet<String>, String> {
     let (node, gone) = (node_at(studio, computer.index()).ok_or("the node has not mounted")?, gone(studio));
     let accepting = computer.spawn(async move {
         let (operator, host) = (node.operator(), node.view().host());
-        let nodes = operator.survey(false).await.nodes.into_iter();
-        let nodes: Vec<NodeId> =
-            nodes.filter(|it| it.forgotten || gone.contains(&it.name)).map(|it| it.id).collect();
+        let (nodes, map) = (operator.survey(false).await.nodes, node.view().map());
+        // The guide has the operator name the later node of a machine that has come back as an earlier one.
+        let is_back = |name| nodes.iter().any(|it| it.name == name && map.is_up(it.id));
+        let named = nodes.iter().filter(|it| {
+            it.forgotten || gone.contains(&it.name) || !map.is_up(it.id) && is_back(it.name.as_str())
+        });
+        let nodes: Vec<NodeId> = named.map(|it| it.id).collect();
         operator.petition(&Petition::WriteOff(nodes)).await.map_err(|error| error.to_string())?;
         loop {
             host.sleep(POLL).await;
