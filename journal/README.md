@@ -159,6 +159,7 @@ Its code has been deleted. These entries still say much about Linux.
 - [differential.md](differential.md): The same random calls go to three mounts and a local directory. This found many wrong answers that no other test had.
 - [disasters.md](disasters.md): The simulator restores several disks at once or loses the council, follows the guide, and judges what is left.
 - [model.md](model.md): Leases and recalls are checked exhaustively in two models, and the simulator serves as the fuzzer.
+- [ten-thousand-seeds.md](ten-thousand-seeds.md): The sweep of the new client, and the cause of each of its twelve failures.
 - [tiny-bounds.md](tiny-bounds.md): Running the simulator with its limits made tiny finds bugs that ordinary seeds cannot reach.
 - [open-bugs.md](open-bugs.md): Every open bug has a test that is expected to fail, and a line in the README. A busy host must not turn either into a false alarm.
 - [lost-verdict.md](lost-verdict.md): One failure of the checker went unrecorded. It was very probably a race that has been cured, and every failing history is now kept.

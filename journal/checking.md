@@ -1305,6 +1305,8 @@ Whoever gave these verdicts wrote none of the changes, and read each diff.
 | `lab/check`: the rule for sparse files | In `sim --kernel --seed 510020027`, a `stat` on the writer's own machine ran during a `write`, and showed the end of its first page. The manual allows that, and so does the rule for ledgers. This rule now allows it too, at that one byte and until the write is saved. | Sound, under change 1. Its test holds both limits. |
 | The simulator's `fill_percent` | It counted a draining node's disk as room, although that takes no new data and `df` leaves it out. `sim --retire --seed 510083136` so called three full disks 87% full. It now sums the reports as the council does. | **Looser** while a node drains, and sound: the promise is about what `df` shows. |
 | `lab/sim/sweep` | A tenth of its seeds had no option, and now have `--snapshots` or `--kernel`, which it had left out. | Stricter. |
+| The simulator's operator after three empty disks | It asked every shard twice a second for ever. It now stops where `accept-loss` does, and begins again if the cluster has unreadable files. The limit and the health that is required are the same | Sound. It now does less than before to help the cluster |
+| The simulator's operator after a disaster | It now also gives up the later node of a machine that is up as an earlier one, as it already did where it founded the council anew. Status had named that node in `sim --disaster --retire --seed 510098178`. | Not yet judged. |
 | `failed_write_at_a_stop.py` | It has a second case, in which Linux splits every write, and is now `fixed`. | Stricter. |
 
 ### Copies after a kill, and writes before an absence

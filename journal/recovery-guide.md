@@ -33,3 +33,19 @@ The drill excuses only whole directories of `/`, and only after those words. To 
 ## Rough edges that are left
 - A copy that waits for a witness logs that once for each shard.
 - Status said "files whose loss was accepted are still there" after they had been deleted. By the code, they are kept for ten minutes for the dead machines.
+
+## Followed again, on the new mount
+The guide had grown to 2,300 words, half of them explanation. That half is now [a page of its own](../docs/recovery-details.md). All eight harms above were run again, and so were both sides of a switch.
+`operations/recovery_without_loss.py` follows the steps that had been left out. Each ended in `ok` with all 28 files right, in one run:
+
+| Harm | Steps |
+|---|---|
+| Three machines boot without their disks, which then return, before or after `accept-loss --yes` | `lost`, 1 and 7 |
+| Three disks move to other machines | `unavailable`, 1 |
+| The first machine founds a second cluster | `forming`, 2 |
+| A pinned snapshot has the file that filled the cluster | `full`, 2 |
+| A copy starts while two machines are gone | No answer, 3, and `degraded` |
+| Three machines go back from spare disks together | Swapped disks, with the retiring |
+
+The steps changed in five places. `full` did not mention pinned snapshots. A disk that turns up late must run beside its machine's new node, and not in its place. `unavailable` lacked the restored machine that is both up and down.
+The other two are in [two histories](bugs/L34-a-later-backup-stopped-a-restored-cluster.md#review-of-the-leap).

@@ -103,7 +103,18 @@ A later run, on the new mount with the disks in memory, on four cores of a busy 
 The last two rows add up to about 0.1 s for a million files, so that target is too close to call. With 10,000 files, memory went from 73 to 82 MB over the same 400 snapshots, which we take for caches that were not yet full.
 A plain tree needs one link for each file, so the miss could only be moved: the first backup could make all `--keep` trees at once. That was not built, since it makes the first run longer by just as much.
 
-Not measured: a million files, since the busy host made only 580 a second.
+### A million files
+`TMPDIR=/dev/shm scripts/bench-history --capacity 4GiB --fill 0.78`, one run of the release build of `8d8d78bb`. Its four cores were shared with a compiler, on a busy host. Making the files took 20 minutes.
+
+| | Target | Measured |
+|---|---|---|
+| `changes` | 5 s | 0.91, 0.81 and 0.88 s |
+| `backup`, recycling | 5 s | 0.84, 1.22 and 1.22 s |
+| `backup`, linking every file | 5 s | 75 s: **a miss** until `--keep` generations exist. The first backup took 166 s |
+| `du` | 0.1 s | 0.125, 0.208 and 0.154 s: **a miss.** The first took 3.3 s |
+| `restore` of 100,157 files, 80% full | 60 s | 7.5 s |
+| The largest node's memory at 31, 131, 231, 331 and 431 snapshots | No growth | 620, 617, 615, 615 and 612 MB |
+| A snapshot of 1,000 simulated nodes | 3 s, and no idle shard woken | 4.3 ms, and no proposal in any of the 4,000 shards |
 
 ## At the peak
 A snapshot each second should add at most 5% to save p99. We ran `LARKFS_NEW_MOUNT=true scripts/bench-space peak --fill F --capacity C --schedule S` at `fa69ed39` on 32 cores, with `off` and `60x1s` in turn. The disks were smaller than the default, to shorten the runs.

@@ -25,3 +25,21 @@ Test: `a_replica_that_its_group_cannot_commit_without_takes_a_snapshot_beyond_it
 
 ## The cost
 The promise on `capacity` has this one exception now. If the disks themselves have no room either, the shard waits until somebody clears one.
+
+## Review
+A second person broke the fix. The new test has three to five voters, of which one or two lag and have no room. Others then lose power, pause, are cut off, or get a hung or a full disk. Seven of its first 24 seeds never committed again.
+
+The leader had judged who could follow by the map, and by how far each log reached. But a voter whose disk hangs answers every heartbeat, and the map may call a silent one up. While nothing commits the log is not trimmed, so neither ever fell behind it.
+On whole nodes the map usually catches up, through the end of a lease or a quarantine. No seed of the simulator has shown this form.
+
+| Option | |
+|---|---|
+| Go by who answers, and not by the map | Tried first. It cured a paused voter, and not a hung disk |
+| **A snapshot is also vital once entries have waited 10 s with no commit** | Chosen. It asks whether the group is stuck, and not why |
+
+The cost is that a shard which stalls for 10 s for any other reason may take a lagging replica beyond its `capacity`.
+
+Test: `a_group_commits_again_however_it_came_to_need_replicas_that_have_no_room`. It passes 48 seeds, and runs three. Its first form had two faults of its own: its time limit ran from the start of the world, and a leader whose disk hung did not resign,
+as a whole node does. The second accounts for two of the seven.
+
+A laggard that has room for one table leaves its group for some seconds to drop the old one. If most of the others fail just then, the shard waits for one of those. The test leaves that moment out.

@@ -113,3 +113,18 @@ A store whose second half had been zeroed was read through in each of 13 ways of
 In the simulator, 200 new seeds with old disks passed, and so did 296 of 300 with `--disaster`. The other four end `degraded` for a drained machine, as the fix for B14 means them to, which the simulator's operator does not act on.
 With `--retire` as well, 96 of 100 passed. Three end in the same way, and seed 772075 is still making room to rebuild in when its time is up, which was not looked into.
 That tester found the last case under "What is left", which is older than the fix: such a backup was taken for current in 7 runs of 15 with the fix, and in 8 of 15 without it.
+
+## Review of the leap
+A fourth tester mixed two histories at random, on 3, 4, 5 and 7 simulated nodes (`the_guide_keeps_either_history_after_any_later_disks_have_turned_up`). The copies were backups of stopped nodes, backups of running ones, or snapshots.
+From one machine to all but one got Tuesday's, amid power cuts. Then all were stopped, and given the directories of one history.
+
+| Between Monday and Tuesday | History that was kept | Seeds | Some file missing, or no `ok` |
+|---|---|---|---|
+| The map had changed | Either | 80 | 0 |
+| It had not | Monday's | 16 | 0 |
+| It had not | Tuesday's, with its disks as they were after they had run | 16 | 9 |
+
+The last row is what the manual says: such a disk is found old and catches up, so it no longer has Tuesday's history. It takes two copies from within one minute, or a schedule that is off. The test now keeps only Monday's there.
+
+The guide was wrong twice, by reading. To keep Monday's it gave the machines Monday's backup or an empty directory, which for three machines would lose what they had saved since. They must get back the directories that they have run on.
+To keep Tuesday's, a backup must be copied afresh.

@@ -11,3 +11,6 @@
 ## What is left
 *Not tried.* The manager could date a commit itself whenever another machine has looked at the file. The modification time would then change with no write, between a writer's `fstat` and its `close`.
 A local disk never does that, and the differential test forbids it, so that cure needs more than a new date.
+
+The new mount has since [dated each save by its commit](../write-tokens.md#times-w30-w33), unless a `stat` has shown its time. What is left is the 20 ms for which such a time waits.
+No delay could make that nothing, since a time is chosen before its commit recalls the readers. Only a `stat` that saves first would, and that entry says what it costs.
