@@ -35,7 +35,7 @@ The drill excuses only whole directories of `/`, and only after those words. To 
 - Status said "files whose loss was accepted are still there" after they had been deleted. By the code, they are kept for ten minutes for the dead machines.
 
 ## Followed again, on the new mount
-The guide had grown to 2,300 words, half of them explanation. That half is now [a page of its own](../docs/recovery-details.md). All eight harms above were run again, and so were both sides of a switch.
+The guide had grown to 2,500 words, half of them explanation. That half is now [a page of its own](../docs/recovery-details.md). All eight harms above were run again, and so were both sides of a switch.
 `operations/recovery_without_loss.py` follows the steps that had been left out. Each ended in `ok` with all 28 files right, in one run:
 
 | Harm | Steps |
