@@ -15,7 +15,7 @@ use larkfs_upgrade::{UpgradeError, upgrade};
 use larkfs_world::{Computer, World};
 use studio::*;
 
-const FORMATS: [u8; 3] = [1, 3, 4];
+const FORMATS: [u8; 4] = [1, 3, 4, 6];
 
 fn recorded<T: serde::de::DeserializeOwned>(name: &str) -> T {
     codec::decode(&larkfs_formats::recording(name)).unwrap()
@@ -92,6 +92,18 @@ async fn check_what_was_changing(fs: &Client) {
     fs.release(handle);
 }
 
+async fn check_history(node: larkfs_node::Node) {
+    let (history, dir) = (node.history(), find(&node.fs(), Ino::ROOT, MONDAY).await);
+    let snapshot = history.catalog().await.unwrap().find(MONDAY).unwrap();
+    for size in MONDAYS_SIZES {
+        let entries = history.list(snapshot, dir).await.unwrap();
+        let (_, entry) =
+            entries.iter().find(|(name, _)| name.as_bytes() == size.to_string().as_bytes()).unwrap();
+        assert!(history.read(snapshot, entry.ino, 0..size as u64).await.unwrap() == contents(size));
+    }
+    assert!(node.view().map().quotas.contains_key(&dir));
+}
+
 fn opens_whole(format: u8, ending: &'static str) {
     let (world, (description, disks)) = (World::new(1), recording(format, ending));
     assert!(description.len() > 20);
@@ -117,6 +129,9 @@ fn opens_whole(format: u8, ending: &'static str) {
     world.run_for(Duration::from_secs(30));
     computers[..2].iter().for_each(Computer::kill);
     assert_whole(&computers[4], &nodes[4]);
+    if format >= 6 {
+        computers[3].run(check_history(nodes[3].clone()));
+    }
     let fs = nodes[3].fs();
     computers[3].run(async move {
         assert!(read(&fs, new_file).await.unwrap() == contents(50_000));
@@ -139,6 +154,11 @@ fn a_cluster_of_d214d2e_opens_whole() {
 #[test]
 fn a_cluster_of_ea180212_opens_whole() {
     ["stopped", "cut"].into_iter().for_each(|ending| opens_whole(4, ending));
+}
+
+#[test]
+fn a_cluster_of_release_0_2_opens_whole() {
+    ["stopped", "cut"].into_iter().for_each(|ending| opens_whole(6, ending));
 }
 
 #[test]

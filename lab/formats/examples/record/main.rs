@@ -8,6 +8,7 @@ use std::time::Duration;
 
 use larkfs_base::{Bytes, Ino, KIB, codec};
 use larkfs_fs::{Access, Client, Kind, Lock, LockFamily, LockOwner, NewInode, Place, SetAttr, XattrMode};
+use larkfs_map::Order;
 use larkfs_node::{Node, Verdict};
 use larkfs_world::{Computer, World};
 use studio::*;
@@ -24,6 +25,7 @@ fn main() -> std::io::Result<()> {
         let mut nodes = start(&world, &computers);
         wait_for(Verdict::Ok, &computers[0], &nodes[0]);
         computers[0].run(fill(nodes[0].fs()));
+        computers[0].run(make_history(nodes[0].clone()));
         nodes[4] = crash_amid_a_save(&world, &computers, nodes[4].fs());
         // The cleaner moves what is left of the truncated files, and fences off the unfinished save.
         world.run_for(Duration::from_secs(1800));
@@ -54,6 +56,22 @@ async fn fill(fs: Client) {
         fs.link(ino, Ino::ROOT, size.to_string().as_bytes()).await.unwrap();
     }
     leave_garbage(&fs, dir).await;
+}
+
+async fn make_history(node: Node) {
+    let (fs, history) = (node.fs(), node.history());
+    let (dir, mut files) = (make(&fs, Ino::ROOT, MONDAY, new(Kind::Directory)).await, Vec::new());
+    for size in MONDAYS_SIZES {
+        files.push(save(&fs, dir, &size.to_string(), contents(size)).await);
+    }
+    history.mark_as_scratch(make(&fs, dir, "frames", new(Kind::Directory)).await).await.unwrap();
+    history.order(Order::Quota(dir, Some(1 << 30))).await.unwrap();
+    let snapshot = history.take(Some(MONDAY.into()), true).await.unwrap();
+    history.order(Order::NoteBackup(snapshot)).await.unwrap();
+    fs.unlink(dir, MONDAYS_SIZES[1].to_string().as_bytes()).await.unwrap();
+    for ino in [files[0], files[2]] {
+        fs.setattr(ino, SetAttr { size: Some(7), ..SetAttr::default() }).await.unwrap();
+    }
 }
 
 async fn leave_garbage(fs: &Client, dir: Ino) {

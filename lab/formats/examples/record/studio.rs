@@ -18,6 +18,9 @@ pub use shorthand::Shorthand;
 pub const UNSETTLED: &str = "unsettled-";
 /// Files and directories that are moved to and fro between two shards.
 pub const BALLS: usize = 8;
+/// A pinned snapshot has a file of each size, by that name, in the directory of the same name. None is still as it was.
+pub const MONDAY: &str = "monday";
+pub const MONDAYS_SIZES: [usize; 3] = [101, 30_000, 300_000];
 
 /// One node's files, by name.
 pub type Files = BTreeMap<String, Bytes>;
