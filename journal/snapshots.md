@@ -73,6 +73,22 @@ a file that is restored before it was reaped is also kept for the snapshots that
 Each of ten planted bugs is caught. Six fall to the simulator's first ten seeds. `snapshots-ignore-intents` took 59 seeds with chosen faults, since a reader must come while an intent stands.
 Twelve cramped seeds missed `history-keeps-its-room`, so a test that writes twice what the disks hold shows it. The bugs in backups and quotas are shown on real mounts.
 
+### Each promise, and its planted bug
+A later audit found no planted bug for the schedule, `df`, the warning, most of what a backup keeps, or most of what a quota promises. Quotas had no simulated test, and history's room had none on real nodes. Those were added.
+All 26 bugs below were then caught. To save builds they were planted in one program, each behind an environment variable, and not from their patches.
+
+| Promise | Planted bugs | Caught when simulated | Caught on real nodes |
+|---|---|---|---|
+| One cut, with its causes and whole renames | `snapshots-return-early`, `epochs-are-not-passed-on`, `transactions-span-epochs` | Seeds 23, 0 and 0 | **No:** the same rules run there, but one run missed each of the first two. The third was not tried |
+| A snapshot never changes | `cleaner-forgets-lifetimes`, `snapshots-ignore-intents` | Seeds 23 and 72 | Not tried |
+| `changes` is exact | `changes-skip-new-directories` | Seed 0 | Yes |
+| The schedule is on, and thins | `schedule-is-off`, `history-is-never-thinned` | Yes | No test, since it takes an hour |
+| History costs no save, counts as free, warns, and gives its room back | `history-keeps-its-room`, `history-keeps-its-metadata`, `history-counts-as-used`, `short-history-is-silent`, `dropped-snapshots-are-not-trimmed` | Yes | Yes, but the second has no test |
+| Backups | Nine `backups-*` | No test, since the command writes real files | Yes |
+| Quotas | Four `quotas-*` | Yes | Yes, for the two that were tried |
+
+Two patches named tests that had been renamed, and so ran none.
+
 ## Figures
 `scripts/bench-history --files 100000`: three nodes on four cores of an overloaded host, in the development build, one run on each mount. Ranges are of its three rounds, each with a hundred files changed.
 
