@@ -1,6 +1,6 @@
 """Follows those steps of docs/recovery.md that must bring every file back, on seven nodes. Needs root.
 
-    recovery_without_loss.py disks_return|disks_return_late|disk_in_another_machine|second_cluster|pinned|copy_waits|spares
+    recovery_without_loss.py disks_return|disks_return_late|moved_disks|second_cluster|pinned|copy_waits|spares
 
 Exits 1 if a verdict is not the guide's, if the steps do not end in `ok`, or if a file then reads wrong.
 """
@@ -70,7 +70,7 @@ def disks_return_late():
     disks_return(is_accepted=True)
 
 
-def disk_in_another_machine():
+def moved_disks():
     cluster.stop(4, 5, 6)
     await_verdict("unavailable", "isolated")
     for index in (4, 5, 6):
