@@ -18,7 +18,6 @@
 //! | `reclaim` | Asking for locks again after the lease has ended, and losing them. |
 //! | `displaced` | Keeping out the late changes of a lock's former holder. |
 //! | `move_turns` | Asking for a turn at moving directories. |
-//! | `onlooker` | Giving back the tokens of a file that another node is likely to change. |
 //! | `sweep` | Giving back idle tokens, and leaving the rolls of idle shards. |
 
 mod cached;
@@ -29,7 +28,6 @@ mod file_tokens;
 mod invalidations;
 mod lock_users;
 mod move_turns;
-mod onlooker;
 mod openers;
 mod recall;
 mod reclaim;
@@ -88,8 +86,6 @@ struct State {
     tokens: RefCell<Tokens>,
     invalidations: PendingInvalidations,
     recalls_in_hand: RefCell<BTreeMap<(ShardId, Serial), RecallAnswer>>,
-    /// The files whose last lookup brought no token for the name.
-    withheld_files: RefCell<BTreeSet<Ino>>,
     sweeping: Cell<bool>,
     /// Whether a task is cutting the token table down to its bound.
     evicting: Cell<bool>,
@@ -118,7 +114,6 @@ impl Session {
             tokens: RefCell::default(),
             invalidations: PendingInvalidations::new(view.host()),
             recalls_in_hand: RefCell::default(),
-            withheld_files: RefCell::default(),
             sweeping: Cell::new(false),
             evicting: Cell::new(false),
             unsure_files: RefCell::default(),

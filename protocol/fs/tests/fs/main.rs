@@ -12,7 +12,6 @@ mod late_writes;
 mod locks;
 mod lost_writes;
 mod model;
-mod onlookers;
 mod other_writers;
 mod overtaken;
 mod owed_drops;
