@@ -1,6 +1,6 @@
 # The studio's own peak, on separate machines
 
-**Outcome: 20 to 22 GB/s through a death, with no error. One call took 6 s, and its cause is not known.** The figures are in [benchmarks.md](../docs/benchmarks.md#the-studio-600-nodes-on-200-machines).
+**Outcome: 20 to 22 GB/s through a death, with no error. One call took 6 s, and its cause is not known.** The figures are in [earlier-figures.md](earlier-figures.md#the-studio-600-nodes-on-200-machines).
 
 ## The problem
 The main job had never run in its own shape. On one host, 600 nodes measure only the host. The benchmark could already run in parts on separate machines, but it had three gaps:
@@ -33,5 +33,5 @@ $studio up ... && $studio --victim V --run one check              # on V
   closed: a node whose connection fails now tells the other end by datagram ([connection-cost.md](connection-cost.md)). That it was this call's cause is an inference.
 
 ## What they do not show
-The parts' raw records were lost when the machines were given up, along with most figures of runs 2 and 3. `docs/results/studio.jsonl` has what had been printed, and each machine's load.
+The parts' raw records were lost when the machines were given up, along with most figures of runs 2 and 3. `journal/earlier-figures/studio.jsonl` has what had been printed, and each machine's load.
 The runs also came before the work on small writes and on processor time. They have to be repeated.
