@@ -12,7 +12,7 @@ from steps import clock, main
 # Parts of the standard library stand in for a studio's own tools.
 PACKAGES = "asyncio concurrent email html http json logging multiprocessing unittest wsgiref xml"
 DEEP = Path("show/sequence/shot/lighting/take/cache")
-STATS = 100_000
+STATS = 20_000
 
 
 def modules(directory: Path) -> list[str]:
