@@ -1,12 +1,5 @@
-"""Node 0 is away while another node moves a directory in which a program of node 0 works.
-
-That program must wait, or be given the new path. The cases that cut the node off need a network namespace of their own.
-"""
+"""Node 0 is cut off while a program works in one of its directories. That needs a network namespace of its own."""
 from programs import *
-
-import errno, random, socket
-
-CLONE_FS, PTRACE_SEIZE = 0x200, 0x4206
 
 
 def worker(a, look):

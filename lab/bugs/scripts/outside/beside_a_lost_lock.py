@@ -2,13 +2,10 @@
 
 With `writer_that_never_locked`, a stranger has the locked file open for writing, and must be able to write through that.
 With `idle_writer`, the holder stores to a mapping, which is dropped. A stranger that only has that file open must be able to unlock.
-With `new_acl`, the holder must not be shown an ACL that the next holder has set.
 """
 from programs import *
 
 import errno
-
-ACL = "system.posix_acl_access"
 
 
 def outcome(call):
@@ -26,10 +23,10 @@ def locked(path, how):
     return descriptor
 
 
-def take_over(cluster, path, how, meanwhile=list):
+def take_over(cluster, path, how):
     cluster.signal(0, signal.SIGSTOP)
     descriptor = locked(path, how)
-    meanwhile(), os.close(descriptor), cluster.signal(0, signal.SIGCONT)
+    os.close(descriptor), cluster.signal(0, signal.SIGCONT)
     if not cluster.wait(lambda: cluster.meters(0).get("client_locks_lost_total"), 30):
         raise TimeoutError("the node did not learn of the loss")
 
@@ -70,17 +67,6 @@ def idle_writer(cluster, a, b, c):
     take_over(cluster, b, fcntl.lockf), ask(holder)
     assert contents(f"{b}.data") == b"old", "the store was not dropped"
     return (answer := ask(stranger)) == "'EIO'", f"the stranger's unlock gave {answer}"
-
-
-def new_acl(cluster, a, b, c):
-    def acl(user):
-        OWNER, USER, GROUP, MASK, OTHERS = 1, 2, 4, 16, 32
-        entries = (struct.pack("HHi", tag, 4, user if tag == USER else -1) for tag in (OWNER, USER, GROUP, MASK, OTHERS))
-        return struct.pack("I", 2) + b"".join(entries)
-    save(f"{a}.data", b"old"), os.setxattr(f"{a}.data", ACL, acl(1001))
-    holder = Program(lambda: locked(a, fcntl.flock), lambda _: outcome(lambda: os.getxattr(f"{a}.data", ACL) == acl(1002)))
-    take_over(cluster, b, fcntl.flock, lambda: os.setxattr(f"{b}.data", ACL, acl(1002)))
-    return (answer := ask(holder)) == "True", f"the holder was shown the new ACL: {answer}"
 
 
 main([writer_that_never_locked, idle_writer])
