@@ -179,6 +179,22 @@ def reads_stop_by_themselves_if_the_keeper_is_frozen_with_its_node(a, b, *_):
 
 
 @scenario
+def attributes_are_no_longer_used_once_a_dead_nodes_pages_have_gone(*dirs):
+    """Their timeouts would last for another second, and the node's lease can end sooner."""
+    for name in "f", "unopened":
+        (dirs[0] / name).write_text("old")
+    look = "os.fstat(f).st_size"
+    with Actor(dirs[4], "f = os.open('unopened', os.O_PATH)") as looker:
+        with Actor(dirs[4], "m = Mapping(os.open('f', O_RDONLY), 3)", "m.load(0, 3)") as mapper:
+            looker.gets(3, look, look, look)
+            with down(4, by="kill"):
+                while not mapper.begins("m.load(0, 3)") and mapper.has_answered(0.3):
+                    mapper.answer()
+                assert_waits(looker, look)
+            equal(looker.answer(), 3)
+
+
+@scenario
 def a_stop_saves_everything_and_open_files_work_again_after_the_next_start(a, b, *_):
     (a / "mapped").write_text("old")
     with Actor(b, "m = Mapping(os.open('mapped', O_RDWR), 3, True)", "m.store(0, b'new')") as job:
