@@ -113,6 +113,7 @@ Its code has been deleted. These entries still say much about Linux.
 ## The mount
 - [new-mount-gate.md](new-mount-gate.md): What it must pass before it is the default, and each failure that is left, with its command.
 - [fixed-cases.md](fixed-cases.md): Which of the 386 cases that the old mount passed still pass, and why the others do not.
+- [tests-that-can-fail.md](tests-that-can-fail.md): Five planted bugs were missed on the new mount, and one open bug had gone unnoticed. What became of the cases marked `race`.
 - [switching.md](switching.md): The switch has been made and taken back. One revert makes it again, once the gate is passed.
 - [write-tokens.md](write-tokens.md): One machine writes a file at a time, and a late write is refused by the version on which it was made.
 - [holes-and-padding.md](holes-and-padding.md): A call goes on working on the pages after its answer. New holes stay hidden until then.

@@ -1323,3 +1323,16 @@ Whoever gave these verdicts wrote none of the changes, and read each diff.
 |---|---|---|
 | The drill `upgrade`, and `mixed-versions` | Nodes change their program by `larkfs restart`, and are no longer excused a crash for it. Blender goes on through its own machine's turn. Going back after the level has risen must be refused. | Stricter. |
 | `packaging/test` | `dpkg` gets `--force-confold`, as the guide advises. It has two new checks, and others for an upgrade from 0.1. | Sound, judged from this row. |
+
+| The drill `upgrade`, and `mixed-versions` | Nodes change their program by `larkfs restart`, and are no longer excused a crash for it. Blender goes on through its own machine's turn. Going back after the level has risen must be refused. | Not yet judged |
+| `packaging/test` | `dpkg` gets `--force-confold`, as the guide advises. It has two new checks, and others for an upgrade from 0.1. | Not yet judged |
+
+### Tests that could not fail
+[tests-that-can-fail.md](tests-that-can-fail.md) has the evidence.
+
+| Test | Change | Verdict |
+|---|---|---|
+| `unlock_after_saved_stores.py`, `beside_a_lost_lock.py` | The holder and the others are different users (change 3). The first is now `fixed`. | Not yet judged. |
+| `threads_for_many_dirty_files`, `hold_limits.py starved_guard`, `forgotten_by_a_new_run` | The first two look at the keeper. The third no longer waits 20 s for a file that only the old mount made. | Not yet judged. |
+| `starved_reader.py faulting guard_is_killed` | Deleted, with the functions that no case ran. | Not yet judged. |
+| The planted bugs `dsync-ignored`, `unlock-before-saving`, `exit-does-not-wait` and `refused-writes-stay` | The first three name other tests on real mounts. The last has another patch. | Not yet judged. |

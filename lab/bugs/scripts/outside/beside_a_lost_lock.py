@@ -6,6 +6,7 @@ With `idle_writer`, the holder stores to a mapping, which is dropped. A stranger
 from programs import *
 
 import errno
+from users import HOLDER, STRANGER, become
 
 
 def outcome(call):
@@ -42,14 +43,15 @@ def writer_that_never_locked(cluster, a, b, c):
     def write(descriptor):
         return outcome(lambda: (os.write(descriptor, b"new"), os.fsync(descriptor), "done")[-1])
     save(a, b"old")
-    stranger = Program(lambda: os.open(a, os.O_WRONLY), write)
-    Program(lambda: locked(a, fcntl.flock), list)
+    stranger = Program(lambda: become(STRANGER) or os.open(a, os.O_WRONLY), write)
+    Program(lambda: become(HOLDER) or locked(a, fcntl.flock), list)
     take_over(cluster, b, fcntl.flock)
     return (answer := ask(stranger)) == "'EIO'", f"the stranger's write gave {answer}"
 
 
 def idle_writer(cluster, a, b, c):
     def prepare():
+        become(STRANGER)
         os.open(f"{a}.data", os.O_RDWR)
         return locked(f"{a}.own", fcntl.lockf)
 
@@ -59,6 +61,7 @@ def idle_writer(cluster, a, b, c):
             pages.sync()
 
     def prepare_to_store():
+        become(HOLDER)
         locked(a, fcntl.lockf), (pages := Map(os.open(f"{a}.data", os.O_RDWR), PAGE)).load(0, 3)
         return pages
     save(f"{a}.data", b"old")
