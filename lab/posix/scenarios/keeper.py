@@ -184,14 +184,14 @@ def attributes_are_no_longer_used_once_a_dead_nodes_pages_have_gone(*dirs):
     for name in "f", "unopened":
         (dirs[0] / name).write_text("old")
     look = "os.fstat(f).st_size"
-    with Actor(dirs[4], "f = os.open('unopened', os.O_PATH)") as looker:
-        with Actor(dirs[4], "m = Mapping(os.open('f', O_RDONLY), 3)", "m.load(0, 3)") as mapper:
-            looker.gets(3, look, look, look)
-            with down(4, by="kill"):
-                while not mapper.begins("m.load(0, 3)") and mapper.has_answered(0.3):
-                    mapper.answer()
-                assert_waits(looker, look)
-            equal(looker.answer(), 3)
+    looker = Actor(dirs[4], "f = os.open('unopened', os.O_PATH)")
+    with looker, Actor(dirs[4], "m = Mapping(os.open('f', O_RDONLY), 3)", "m.load(0, 3)") as mapper:
+        looker.gets(3, look, look, look)
+        with down(4, by="kill"):
+            while not mapper.begins("m.load(0, 3)") and mapper.has_answered(0.3):
+                mapper.answer()
+            assert_waits(looker, look)
+        equal(looker.answer(), 3)
 
 
 @scenario
