@@ -60,6 +60,17 @@ Giving every fenced file a new vnode would have failed SQLite for good after one
 A handle whose writes were lost can no longer read: the stress test saw one read its old bytes after a crash. A lost lock's holder can, except that a user of SQLite's WAL mode or of LMDB cannot read a file that has changed.
 Such a reader makes no other call that could fail, and showed rows from outside its snapshot. Nor may another program on its machine fill those pages for it.
 
+**A file that had readers too was fenced again and again.** After the drill `kill-all`, one was fenced eight times in 2.6 s. Its vnode is not retired, and a store is refused while any failed handle could have made it.
+So two programs that opened it again in turn kept failing each other.
+
+| Option | Verdict |
+|---|---|
+| Retire it anyway, and let its readers go on. | They would miss this machine's writes through the new vnode. Not built. |
+| Accept stores beside a failed handle. | A program that has been told that its writes are lost could still change the file. Not built. |
+| Have an open with `O_RDWR` wait for the failed mappers to go, for up to 3 s. | Chosen. `programs_that_open_a_file_again_after_a_loss_do_not_fail_each_other` failed before, and passed five times of five. |
+
+A program that keeps its failed handle for longer still makes others' stores fail.
+
 ## Killed writers, and too many writers
 The drill `kill-callers` left a killed program alive on a node that was cut off, once in 29 rounds. I guessed at another program's call, but the inode's lock was held by the node's own `fsync`, for a recall that could not end. That pause now ends at a lapse, when no write gets a token anyway.
 

@@ -151,6 +151,24 @@ for number in range(10**9):
 
 
 @scenario
+def programs_that_open_a_file_again_after_a_loss_do_not_fail_each_other(*dirs):
+    a, b = dirs[0], dirs[3]
+    (a / "canvas").write_bytes(b"....")
+    begin = "f = os.open('canvas', O_RDWR)", "m = Mapping(f, 4, True)"
+    end = "m.__exit__()", "os.closerange(f, f + 1)"
+    with Actor(b, "os.open('canvas', O_RDONLY)"), Actor(b, *begin) as first, Actor(b, *begin) as second:
+        first.does("m.store(0, b'a')", "os.fsync(f)", "os.pwrite(f, b'.', 3)")
+        with down(3, by="kill"):
+            pass
+        first.does(*end)
+        first.begins("; ".join([*begin, "m.store(1, b'b')", "os.fsync(f)"]), is_question=False)
+        first.has_answered(0.3)
+        second.does(*end, *begin, "m.store(2, b'c')", "os.fsync(f)")
+        equal(first.answer(), None)
+    equal((a / "canvas").read_bytes(), b"abc.")
+
+
+@scenario
 def the_mount_point_of_a_node_that_is_down_is_neither_empty_nor_writable(*dirs):
     b = dirs[2]
 

@@ -25,6 +25,9 @@ impl Vfs {
             AccessMode::ReadOnly => self.note_sighting(vnode),
             _ => self.check_quota_above(vnode, Duration::ZERO).await?,
         }
+        if flags.access == AccessMode::ReadWrite {
+            self.await_failed_mappers(vnode).await;
+        }
         let handle = self.client.as_user(origin.uid).open(vnode.ino(), flags.access.into()).await?;
         let fh = scopeguard::guard(self.add_handle(origin, vnode, flags, handle), |fh| self.release(fh));
         let attr = self.client.peek(vnode.ino()).await?;

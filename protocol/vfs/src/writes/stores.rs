@@ -14,7 +14,7 @@ use std::rc::Rc;
 use std::time::Duration;
 
 use futures::future::{pending, select};
-use larkfs_base::{Bytes, Ino};
+use larkfs_base::{Bytes, Ino, Instant};
 use larkfs_fs::{Attr, Handle, WriteMode};
 use larkfs_host::Signal;
 
@@ -30,6 +30,8 @@ use crate::vnodes::Role;
 /// A page's write-back can wait in the kernel behind one earlier one. What comes later than that was stored later.
 const COLLECTING_ROUNDS_MAX: usize = 4;
 const TRUNCATION_TIME_MAX: Duration = Duration::from_secs(2);
+/// How long the programs of a fenced file are given to notice that, and to close it.
+const LEAVING_TIME_MAX: Duration = Duration::from_secs(3);
 
 /// The state of a handle that can be mapped for writing.
 #[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
@@ -56,6 +58,8 @@ pub(crate) struct Stores {
     saved_at_lapse: Cell<Option<u64>>,
     /// The number of the last write-back that has changed a byte.
     last_change: Cell<u64>,
+    /// When openers cease to wait for the failed mappers.
+    leaving_ends_at: Cell<Option<Instant>>,
     /// By their numbers.
     unanswered: RefCell<BTreeMap<u64, Range<u64>>>,
     /// How many write-backs have come this far.
@@ -262,8 +266,7 @@ impl Vfs {
         if old.as_ref() != Some(&new) {
             pages.writing.stores.last_change.set(pages.writing.stores.taken.get() + 1);
         }
-        // The kernel does not say who has stored. It may have been a program whose handle has failed.
-        pages.writing.stores.mappers.borrow().keys().try_for_each(|it| self.client.check(it.handle()))?;
+        self.check_mappers(pages)?;
         self.client.write_stores(pages.vnode().ino(), offset, old, new.clone()).await?;
         pages.writing.originals.note_taken(offset, &new);
         Ok(())
@@ -286,6 +289,29 @@ impl Vfs {
             self.host.spawn(async move { client.note_lingering(ino, fh.0, false).await });
         }
         pages.writing.stores.lingering.borrow_mut().take_if(|_| !pages.writing.stores.linger());
+        pages.writing.stores.leaving_ends_at.update(|it| it.filter(|_| self.check_mappers(pages).is_err()));
+        pages.writing.stores.changed.notify();
+    }
+
+    /// The kernel does not say who has stored. It may have been a program whose handle has failed.
+    fn check_mappers(&self, pages: &FilePages) -> Result<()> {
+        Ok(pages.writing.stores.mappers.borrow().keys().try_for_each(|it| self.client.check(it.handle()))?)
+    }
+
+    /// A new mapper's stores would fail beside a failed one, so programs that opened the file again in turn would go on
+    /// failing each other.
+    pub(crate) async fn await_failed_mappers(&self, vnode: Vnode) {
+        if let Some(pages) = self.pages.of(vnode)
+            && let stores = &pages.writing.stores
+            && stores.have_come()
+            && self.check_mappers(&pages).is_err()
+            && self.vnodes.with(vnode, |known| known.role == Role::Current)
+        {
+            let end = stores.leaving_ends_at.get().unwrap_or(self.host.now() + LEAVING_TIME_MAX);
+            stores.leaving_ends_at.set(Some(end));
+            let have_left = stores.changed.wait_until(|| self.check_mappers(&pages).is_ok());
+            select(pin!(have_left), self.host.sleep_until(end)).await;
+        }
     }
 
     /// A program must not take old bytes for its own writes, which have been lost. One that has lost a lock may still read.
