@@ -33,6 +33,8 @@ It is first exhumed as an orphan, so the existing reaper undoes whatever a crash
 Directories are made anew, in their old shards. Linux marks a removed directory as dead for as long as a program is in it, and a shell often is.
 A file that lives on with other contents is copied through the mount: swapping its extents would have to recall writers and pages, which the mount does already.
 
+An outside check found that a restore could part two names of one file. If one was deleted and the other had only new attributes, the first was copied and the second was mended in place. Now whichever comes second is linked to the first.
+
 ## Trimming
 The design had each shard record how far it had trimmed, which is a commit in every idle shard for every drop. A manager keeps that in memory instead, and reads the shard's index of old records once at the start of its term.
 The price is that read after each failover. It has not been measured on a shard with a long history.

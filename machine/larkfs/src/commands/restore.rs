@@ -13,7 +13,7 @@ use larkfs_base::{Epoch, Ino};
 use larkfs_history::{Error, History, Mount, Outcome, Restore, Trail, Version};
 use larkfs_host::Class;
 use larkfs_map::time_as_text;
-use larkfs_meta::{Entry, Name, Refusal};
+use larkfs_meta::{Entry, Kind, Name, Refusal};
 use larkfs_mount::table as mount_table;
 use serde::Serialize;
 
@@ -152,7 +152,7 @@ pub async fn restore(path: &Path, from: Option<String>, json: bool) -> Result<Ex
         mount,
         progress: &progress,
         restored: RefCell::default(),
-        copies: Mutex::default(),
+        firsts: Mutex::default(),
     };
     let restore = Restore::new(&history, snapshot, &mount);
     restore.run(trail).await.with_context(|| format!("cannot restore {shown}"))?;
@@ -182,8 +182,8 @@ struct Mounted<'a> {
     tree: Tree,
     progress: &'a dyn Fn(u64),
     restored: RefCell<Restored>,
-    /// For each file with several names, the first of those that has been copied.
-    copies: Mutex<BTreeMap<Ino, PathBuf>>,
+    /// For each file with several names, the first of those that has been copied or given its attributes.
+    firsts: Mutex<BTreeMap<Ino, PathBuf>>,
 }
 
 impl Mounted<'_> {
@@ -192,17 +192,23 @@ impl Mounted<'_> {
         path.iter().skip(self.mount.root.iter().count() - 1).collect()
     }
 
-    async fn copy_or_link(&self, source: Source<'_>, old: &Version, path: &Path, exists: bool) -> Result<()> {
-        if old.attr.nlink == 1 {
-            return self.try_copy(source, old, path, exists).await;
+    /// Only a file's first name is mended. The others become links to that, so that they stay one file.
+    async fn mend_or_link(
+        &self,
+        old: &Version,
+        path: &Path,
+        mend: impl Future<Output = Result<()>>,
+    ) -> Result<()> {
+        if old.attr.nlink == 1 || old.attr.kind == Kind::Directory {
+            return mend.await;
         }
-        let mut copies = self.copies.lock().await;
-        if let Some(first) = copies.get(&old.attr.ino) {
+        let mut firsts = self.firsts.lock().await;
+        if let Some(first) = firsts.get(&old.attr.ino) {
             let link = async |new: &Path| Ok(fs::hard_link(&*self.tree.place(first)?, new)?);
             return replace(&self.tree.place(&self.within_mount(path))?, link).await;
         }
-        self.try_copy(source, old, path, exists).await?;
-        copies.insert(old.attr.ino, self.within_mount(path));
+        mend.await?;
+        firsts.insert(old.attr.ino, self.within_mount(path));
         Ok(())
     }
 
@@ -243,12 +249,14 @@ fn set_permitted_attributes(path: &Path, old: &Version) -> Result<()> {
 impl Mount for Mounted<'_> {
     async fn copy(&self, snapshot: Epoch, old: &Version, path: &Path, exists: bool) -> Result<(), String> {
         let source = Source { history: self.history, snapshot, class: Class::Read, progress: self.progress };
-        self.copy_or_link(source, old, path, exists).await.map_err(|error| format!("{error:#}"))
+        self.mend_or_link(old, path, self.try_copy(source, old, path, exists))
+            .await
+            .map_err(|error| format!("{error:#}"))
     }
 
     async fn set_attributes(&self, old: &Version, path: &Path) -> Result<(), String> {
-        let set = || set_attributes(&self.tree.place(&self.within_mount(path))?, old);
-        set().map_err(|error| format!("{error:#}"))
+        let set = async { set_attributes(&self.tree.place(&self.within_mount(path))?, old) };
+        self.mend_or_link(old, path, set).await.map_err(|error| format!("{error:#}"))
     }
 
     fn report(&self, path: &Path, outcome: Outcome) {

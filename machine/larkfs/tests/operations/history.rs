@@ -95,6 +95,19 @@ fn a_deleted_tree_comes_back_whole_and_without_copying() {
 }
 
 #[test]
+fn a_deleted_name_comes_back_as_a_link_to_its_changed_file() {
+    with_cluster(3, &[], |cluster| {
+        for (number, change) in ["chmod 600", "touch -d 2001-02-03", "truncate -s 1"].iter().enumerate() {
+            let script = format!(
+                "mkdir {number}; cd {number}; echo scene > a; chmod 644 a; ln a b; ln a c; larkfs snapshot take s{number} . > ../log
+                rm b; {change} a; larkfs restore --from s{number} . > ../log; stat -c '%h %a %s' a b c"
+            );
+            assert_eq!(shell(&cluster.mounts()[0], &script), "3 644 6\n".repeat(3), "{change}");
+        }
+    });
+}
+
+#[test]
 fn a_scene_that_was_saved_over_has_versions_and_a_restore_can_be_undone() {
     with_cluster(3, &[], |cluster| {
         let [here, there, _] = &cluster.mounts()[..] else { unreachable!() };
