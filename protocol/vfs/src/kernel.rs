@@ -35,7 +35,7 @@ pub enum SystemCall {
     Stat,
     /// `ftruncate`.
     Truncate,
-    /// `fallocate`.
+    /// `fallocate` with its offsets, or `MADV_REMOVE` with its addresses.
     Allocate {
         start: u64,
         end: u64,

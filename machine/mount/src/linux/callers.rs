@@ -134,6 +134,10 @@ pub async fn system_call(host: Host, thread: u32) -> SystemCall {
                 let [start, len] = [3, 4].map(|index| argument(index).unwrap_or(0));
                 return SystemCall::Allocate { start, end: start.saturating_add(len) };
             }
+            Ok(libc::SYS_madvise) if argument(3) == Some(libc::MADV_REMOVE as u64) => {
+                let [start, len] = [1, 2].map(|index| argument(index).unwrap_or(0));
+                return SystemCall::Allocate { start, end: start.saturating_add(len) };
+            }
             Ok(libc::SYS_ftruncate) => return SystemCall::Truncate,
             Ok(
                 libc::SYS_write

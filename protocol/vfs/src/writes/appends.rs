@@ -16,7 +16,7 @@ use larkfs_host::Signal;
 use crate::error::{Error, Result};
 use crate::ids::Vnode;
 use crate::kernel::SystemCall;
-use crate::pages::FilePages;
+use crate::pages::{FilePages, STUCK_AFTER};
 use crate::settling::PATIENCE;
 use crate::types::Origin;
 use crate::vfs::Vfs;
@@ -126,7 +126,7 @@ impl Vfs {
     pub(super) async fn vet_truncation(
         &self,
         origin: Origin,
-        pages: &FilePages,
+        pages: &Rc<FilePages>,
         handle: Handle,
         size: u64,
         revoke: Revocation,
@@ -140,7 +140,9 @@ impl Vfs {
         }
         self.client.save(pages.vnode().ino()).await?;
         if self.client.peek(pages.vnode().ino()).await?.size != size {
-            self.settle_after_lock(pages.vnode());
+            // A program that repeats its call at once would keep the inode's lock, so the pause gets in line first.
+            self.shared().regain_token(pages.vnode(), None, self.keep_writes_out(pages));
+            self.host.sleep(STUCK_AFTER).await;
             return Err(refusal(call));
         }
         // This changes only what a truncation to the same size does: the times and the privileges.

@@ -41,6 +41,7 @@ pub struct AllocateMode {
 /// A hole whose caller may not have finished.
 pub(crate) struct Hole {
     caller: Origin,
+    call: SystemCall,
     pub bytes: Range<u64>,
     replaced: PinnedPages,
     grows: bool,
@@ -164,18 +165,19 @@ impl Vfs {
             .filter(|_| pages.writing.stores.has_mapper() && *self.kernel_sizes(vnode).end() <= size)
             .map(|it| self.kernel.load_page(vnode, it - it % PAGE_BYTES));
         let _or_they_are_filled_later = self.host.timeout(PATIENCE, join_all(loads)).await;
+        let call = self.kernel.system_call(caller).await;
         let replaced = self.client.pin_pages(vnode.ino(), first_page..bytes.end).await?;
         let (grows, (is_answered, round)) = (how.grow && bytes.end > size, Default::default());
-        let hole = Rc::new(Hole { caller, bytes: bytes.clone(), replaced, grows, is_answered, round });
+        let hole = Rc::new(Hole { caller, call, bytes: bytes.clone(), replaced, grows, is_answered, round });
         pages.writing.clearing.hole.replace(Some(hole.clone()));
         Ok(hole)
     }
 
     /// Waits until the hole's caller has either finished, or is asleep. False also if its call cannot be seen.
     async fn is_held_up(&self, pages: &FilePages, hole: &Rc<Hole>) -> bool {
-        let call = SystemCall::Allocate { start: hole.bytes.start, end: hole.bytes.end };
         let ended = pin!(pages.writing.clearing.end_of(hole));
-        matches!(select(ended, self.kernel.system_call(hole.caller)).await, Either::Right((it, _)) if it == call)
+        let seen = select(ended, self.kernel.system_call(hole.caller)).await;
+        matches!(seen, Either::Right((call @ SystemCall::Allocate { .. }, _)) if call == hole.call)
     }
 
     /// The caller needs an instant at which the hole has no page, and readers would bring them faster than it removes them.
