@@ -45,6 +45,13 @@ impl Lingering {
         }
     }
 
+    /// Those who must save before `opener` may open the file.
+    pub fn others(&self, ino: Ino, opener: LeaseId) -> Holders {
+        let files = self.0.borrow();
+        let others = files.get(&ino).into_iter().flatten().filter(|&&(holder, _)| holder != opener);
+        others.map(|&(holder, _)| (holder, vec![Token::Unsaved(ino)])).collect()
+    }
+
     pub fn forget(&self, lease: LeaseId) {
         self.0.borrow_mut().retain(|_, handles| {
             handles.retain(|&(holder, _)| holder != lease);
@@ -55,9 +62,7 @@ impl Lingering {
 
 impl Manager {
     pub(crate) async fn drain_lingering(&self, ino: Ino, opener: LeaseId) {
-        let handles = self.lingering.0.borrow().get(&ino).cloned().unwrap_or_default();
-        let others = handles.into_iter().filter(|&(holder, _)| holder != opener);
-        let holders = Holders::from_iter(others.map(|(holder, _)| (holder, vec![Token::Unsaved(ino)])));
+        let holders = self.lingering.others(ino, opener);
         if !holders.is_empty() {
             self.recall(holders).await;
         }
