@@ -1316,6 +1316,7 @@ Whoever gave these verdicts wrote none of the changes, and read each diff.
 |---|---|---|
 | `stress.py`, copies | A target that has failed is replaced. That was skipped if it failed in the second try after `EPERM`, so that one loss could count twice. The same calls may fail as before. | Sound. It is not shown to be the cause of seed 14224006. |
 | `unsaved_writes_of_an_absent_machine_fail_if_another_has_rewritten_the_file` | The rewrite spares three bytes, which show whether the writes had been saved before the fault. Only then may `fsync` succeed, and the scenario is then set up again, up to three times. | Sound. One try must still find all three files unsaved, and get `EIO` from each. |
+| The differential test (seed 161106) | `getcwd` is repeated while its own node is away, and must be right a moment after that (change 4). | Not yet judged |
 | `a_machine_whose_address_changes_under_the_node` | It has a mount namespace of its own, so that the stopped node's mount goes with it. | Sound, judged from this row. |
 
 ### Upgrades under running programs

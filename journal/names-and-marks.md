@@ -61,6 +61,20 @@ Stores were never saved, and `msync` always gave `EIO`. So half a second's delay
 My first guess was that a copy of no bytes had used that allowance up, but such a copy fails too. The stress did not replace a target that failed in its second try, after the bar's `EPERM`, so one loss could count twice.
 That is mended. It is the only explanation that I found, and a minute of kills with that seed did not show it again. A new scenario holds that a copy between saved files outlives a crash.
 
+## An old parent as a pause ended
+Stress seed 16311002 found a directory in its old home, once, just as its node's pause ended on an overloaded host. Neither the model nor six real pauses showed it again. Reading found three ways, and all are closed, but none is known to be the cause.
+
+| Way | Cure |
+|---|---|
+| A program at the gate does not wait for a move whose `rename` has not returned. But an announcement that is read after a pause has no mover waiting for it. | It counts only if the node has been in time ever since it came. |
+| That wait ended after 250 ms, in case the program had a lock that the move needs. | A `stat` has none, and waits for 30 s. Other calls wait a second more, except `rename`. |
+| A lookup reads the name before the pause, and the attributes after it. The table then had the old place with the newest version, and saw no move. | A directory whose attributes name another parent is followed. |
+
+## A copy that was refused twice
+The bar gives `EPERM` to a copy whose source has grown, and first holds it until the bar has gone, so that a second try succeeds. That wait ended at any lapse, lest it outlast a dead node.
+So if a second lapse came first, the second try was refused too. That fits stress seeds 16111010 and 16112014, which both failed at a short pause just after a cut.
+The wait now goes on through a lapse, and keeps asking for the file's size, which fails once the node has gone for good.
+
 ## A node that is refused
 A node mounts before it joins, so that nobody sees a bare directory meanwhile. One that the cluster then refused, as it does a clone, left a dead mount and its keeper. It now leaves the mount point as it has found it, like a node that fails any earlier check.
 

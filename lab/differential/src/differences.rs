@@ -54,11 +54,14 @@ pub enum Difference {
     NewOwnerAfterPause,
     /// A `copy_file_range` is repeated while it gives `EPERM`, if its source has grown during its node's absence.
     CopyAfterPause,
+    /// A `getcwd` on a node that is away is repeated until it is right, which it must be a moment after that.
+    WorkingDirectoryAfterPause,
 }
 
 impl Difference {
     #[cfg(test)]
-    const SENTENCES: [(Difference, &str); 15] = [
+    const SENTENCES: [(Difference, &str); 16] = [
+        (Difference::WorkingDirectoryAfterPause, "`getcwd`, and paths in `/proc`."),
         (Difference::CopyAfterPause, "gives `EPERM` if its file has grown meanwhile"),
         (Difference::WriterIsAway, "So is one that a machine which is dead or away was writing"),
         (
@@ -265,6 +268,10 @@ pub fn delays(
             (!own.descriptors[fd].has_written && has_absent_writer(ino)).then_some(Difference::WriterIsAway)
         }
         Call::SyncMap(_) | Call::Rename { .. } => has_absent_writer(ino).then_some(Difference::WriterIsAway),
+        Call::WorkingDirectory => {
+            let absence = state.absences.get(&own.node).filter(|it| it.lingers_at(asked_at));
+            absence.map(|_| Difference::WorkingDirectoryAfterPause)
+        }
         Call::Copy { from, .. } => {
             let absence = state.absences.get(&own.node).filter(|it| it.lingers_at(asked_at))?;
             let has_grown = own.descriptors[from].grew_at.is_some_and(|at| at >= absence.began);

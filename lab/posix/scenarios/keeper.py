@@ -113,6 +113,20 @@ def a_copy_does_not_stop_at_the_old_end_of_a_file(*dirs):
 
 
 @scenario
+def a_copy_is_refused_only_once_though_one_lapse_follows_another(*dirs):
+    a, b = dirs[0], dirs[2]
+    (a / "grown").write_text("old")
+    with Actor(b, "grown, out = os.open('grown', 0), os.open('out', O_WRONLY | O_CREAT)") as copier:
+        with down(2, by="pause"):
+            save(a / "grown", b"more", 3)
+            for _ in range(2):
+                copier.begins("os.copy_file_range(grown, out, 99, 3)")
+            time.sleep(0.2), fault("resume", 2), os.stat(b / "grown"), time.sleep(0.1)
+            fault("pause", 2), time.sleep(LAPSE_SECONDS)
+        equal((copier.answer(), copier.answer()), ("EPERM", 4))
+
+
+@scenario
 def nor_does_one_through_a_handle_whose_stores_were_overtaken(a, b, *_):
     (a / "f").write_text("old")
     with Actor(b, "m = Mapping(f := os.open('f', O_RDWR), 3, True)", "m.store(0, b'own')") as job:

@@ -15,7 +15,6 @@ use crate::executables::Use;
 use crate::ids::{Fh, Vnode};
 use crate::kernel::SystemCall;
 use crate::rights::{STICKY, has_set_ids};
-use crate::settling::PATIENCE;
 use crate::side_door::attr_of_side_door;
 use crate::types::{AttrChange, AttrReply, Origin, Time};
 use crate::vfs::Vfs;
@@ -52,7 +51,7 @@ impl Vfs {
         }
         if !self.is_ready(vnode, &attr) {
             // Boxed, so that the commonest request needs only a small task.
-            attr = Box::pin(self.make_ready(vnode, attr, fh)).await?;
+            attr = Box::pin(self.make_ready(origin, vnode, attr, fh)).await?;
         }
         if fh.is_none() && self.may_fall_short(vnode, attr.size) {
             attr = Box::pin(self.reach_for_stat(vnode, attr)).await?;
@@ -98,11 +97,10 @@ impl Vfs {
             }
     }
 
-    async fn make_ready(&self, vnode: Vnode, attr: Attr, fh: Option<Fh>) -> Result<Attr> {
+    async fn make_ready(&self, origin: Origin, vnode: Vnode, attr: Attr, fh: Option<Fh>) -> Result<Attr> {
         let Some(pages) = fh.and_then(|_| self.pages.of(vnode)) else {
             self.settle(vnode, &attr).await;
-            // The caller may have a lock that the move needs.
-            let _ = self.host.timeout(PATIENCE, self.moves.followed_unless_awaited(vnode)).await;
+            self.await_following_at_gate(origin, vnode).await;
             self.loans.revoked_in(vnode).await;
             return Ok(attr);
         };

@@ -21,6 +21,7 @@ use crate::errands::Errand;
 use crate::ids::{ErrandId, Vnode};
 use crate::kernel::SystemCall;
 use crate::pages::STUCK_AFTER;
+use crate::settling::PATIENCE;
 use crate::types::Origin;
 use crate::vfs::Vfs;
 use crate::vnodes::{Place, Role};
@@ -45,8 +46,8 @@ const NAMES_PER_STEP: usize = 1024;
 pub(crate) struct Moves {
     /// The directories that are being followed, and whether each may have moved again meanwhile.
     followed: RefCell<BTreeMap<Vnode, bool>>,
-    /// Those whose movers have yet to be answered.
-    awaited: RefCell<Vec<Vnode>>,
+    /// Those whose movers have yet to be answered, each with [`Vfs::unbroken_spell`] as its announcement came.
+    awaited: RefCell<Vec<(Vnode, Option<u64>)>>,
     /// The directories that programs here are moving or removing, and since when.
     own: RefCell<Vec<(Ino, Instant)>>,
     /// The threads whose own lookups may have failed to move one of them, and into which parent.
@@ -67,11 +68,6 @@ impl Moves {
     pub fn note_finder(&self, dir: Vnode, parent: Vnode, thread: u32) -> bool {
         self.finders.borrow_mut().extend(self.is_following(dir).then_some((thread, (dir, parent))));
         self.is_following(dir)
-    }
-
-    /// For a program here, which may have a lock that the move needs.
-    pub async fn followed_unless_awaited(&self, dir: Vnode) {
-        self.ended.wait_until(|| !self.is_following(dir) || self.awaited.borrow().contains(&dir)).await
     }
 }
 
@@ -100,8 +96,8 @@ impl Vfs {
     /// That can happen only if one of the two has no turn.
     pub(crate) async fn await_following(&self, dir: Vnode) {
         let (Moves { awaited, own, ended, .. }, began) = (&self.moves, self.host.now());
-        awaited.borrow_mut().push(dir);
-        scopeguard::defer!(awaited.borrow_mut().retain(|&it| it != dir));
+        awaited.borrow_mut().push((dir, self.unbroken_spell()));
+        scopeguard::defer!(awaited.borrow_mut().retain(|it| it.0 != dir));
         ended.notify();
         while self
             .host
@@ -112,6 +108,30 @@ impl Vfs {
             if own.borrow().iter().any(|&(_, since)| self.host.now() - since.max(began) >= STANDOFF_TIME) {
                 return;
             }
+        }
+    }
+
+    /// A mover waits for this node only while this stays the same, and is not `None`.
+    fn unbroken_spell(&self) -> Option<u64> {
+        self.lapses.deadline().map(|_| self.lapses.count())
+    }
+
+    /// For a program at the directory's gate, which may have a lock that the move needs. It need not wait for a `rename` that
+    /// has not returned.
+    pub(crate) async fn await_following_at_gate(&self, origin: Origin, dir: Vnode) {
+        let is_awaited = || {
+            let (awaited, spell) = (self.moves.awaited.borrow(), self.unbroken_spell());
+            spell.is_some() && awaited.iter().find(|it| it.0 == dir) == Some(&(dir, spell))
+        };
+        let followed = || self.moves.ended.wait_until(|| !self.moves.is_following(dir) || is_awaited());
+        if self.host.timeout(PATIENCE, followed()).await.is_err() {
+            let patience = match self.kernel.system_call(origin).await {
+                SystemCall::Rename => return,
+                // It has no lock.
+                SystemCall::Stat => FAILED_WALK_WAIT_MAX,
+                _ => RETRY_WAIT_MAX,
+            };
+            let _or_it_has_a_lock = self.host.timeout(patience, followed()).await;
         }
     }
 

@@ -124,8 +124,10 @@ impl Vfs {
         });
         if role == Role::Double {
             self.dismiss_soon(vnode, place.clone());
-        } else if is_directory && may_be_elsewhere && origin.errand.is_none() {
-            // The kernel may fail to move it.
+        } else if is_directory
+            && (may_be_elsewhere && origin.errand.is_none() || attr.parent != place.dir.ino())
+        {
+            // The kernel may fail to move it. Or it has been moved between the reading of its name and of its attributes.
             self.follow(vnode, None);
         }
         Ok(vnode)

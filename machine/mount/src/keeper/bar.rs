@@ -185,9 +185,14 @@ fn may_go_on(connection: &Connection, file: &OwnedFd, call: Option<libc::c_long>
         |note| matches!(note, (_, Some(Note::Outgrown(vnode))) if vnode.ino().number() == found.stx_ino);
     let has_grown = stat(AtFlags::STATX_DONT_SYNC)?.stx_size > found.stx_size
         || connection.shared.notes.cells().any(is_outgrown);
-    // So that a second try succeeds.
-    while has_grown && connection.shared.is_barred.load(SeqCst) != 0 && connection.shared.deadline().is_some()
+    // So that a second try succeeds. During a further lapse, asking fails once the node has gone for good.
+    let shared = connection.shared;
+    while has_grown
+        && (shared.is_barred.load(SeqCst) != 0 || shared.recovered.load(SeqCst) != shared.lapses.load(SeqCst))
     {
+        if shared.deadline().is_none() {
+            stat(AtFlags::STATX_FORCE_SYNC)?;
+        }
         thread::sleep(super::SWEEP_LOOK_INTERVAL);
     }
     Ok(!has_grown)
