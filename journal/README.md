@@ -117,6 +117,7 @@ Its code has been deleted. These entries still say much about Linux.
 - [switching.md](switching.md): The switch has been made and taken back. One revert makes it again, once the gate is passed.
 - [write-tokens.md](write-tokens.md): One machine writes a file at a time, and a late write is refused by the version on which it was made.
 - [holes-and-padding.md](holes-and-padding.md): A call goes on working on the pages after its answer. New holes stay hidden until then.
+- [sigbus.md](sigbus.md): No program learns of a size before its kernel has it, and a truncation gives way to calls that are under way.
 - [names-and-marks.md](names-and-marks.md): Moves that wait for each other, listings that outlive their node, and a mark only while a file has pages.
 - [move-turns.md](move-turns.md): Machines take turns at moving directories, so that no two kernels wait for each other.
 - [kernel-caches.md](kernel-caches.md): The kernel keeps pages, names and attributes under tokens. A model of Linux finds the races.

@@ -1337,3 +1337,11 @@ Whoever gave these verdicts wrote none of the changes, and read each diff.
 | `threads_for_many_dirty_files`, `hold_limits.py starved_guard`, `forgotten_by_a_new_run` | The first two look at the keeper. The third no longer waits 20 s for a file that only the old mount made. | Not yet judged. |
 | `starved_reader.py faulting guard_is_killed` | Deleted, with the functions that no case ran. | Not yet judged. |
 | The planted bugs `dsync-ignored`, `unlock-before-saving`, `exit-does-not-wait` and `refused-writes-stay` | The first three name other tests on real mounts. The last has another patch. | Not yet judged. |
+
+### The model's truncations, and the emulated clock
+[sigbus.md](sigbus.md) has the evidence.
+
+| Test | Change | Verdict |
+|---|---|---|
+| `lab/kernel` | `O_TRUNC` names no handle, and on the recent kernel a direct write drops its pages again after its answer, both as Linux does. | Not yet judged. |
+| `scripts/on-kernel` | The guest has one core in place of four, and its clock counts instructions. The scenarios are the same. | Not yet judged. |

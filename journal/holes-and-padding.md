@@ -44,6 +44,8 @@ a call that was waiting for the write-back in question. Such callers now get no 
 **Wrong guess: that a write-back is older than the clearing if the caller is still asleep.** It may have cleared the ends, and be waiting for a page between them. Stores to the ends were lost in 2 runs of 6.
 Now only the bytes that equal the replaced ones are ignored.
 
+**`MADV_REMOVE` shows addresses and not offsets,** so the call is now looked at when its request comes, and later compared with that. It lost 4 stores in 65 holes before, and none in 730 after. Its slowest of five punches took 3.1 s, and then 0.3 s, in one run each.
+
 **A lengthening clears too,** from the old end on, and once zeroed 1 of 22 saves of another machine (L31). If the file can be mapped for writing, a notice now raises the size before the answer, as on the old mount.
 
 **Refusing a read ahead that a sweep keeps waiting** did not cure the hang with `max_background` set to 1 (H19), and was taken out. The mount allows 65,535, and the same load passes with that.
@@ -103,8 +105,7 @@ A zeroing cannot lower the size even then. It first got `EINTR` whenever the fil
 Giving that reader the bytes which were cut would need a pin at every recall and every raise, and they would be stale once the truncation had returned. That was not built.
 
 ## What is left
-- **A call can still be overtaken** by a truncation, if its node has no token to be recalled or a pause takes over 250 ms (W10). A reader of the last page then gets `SIGBUS` or `EINTR`, or a zeroing gets `EINTR`.
-- **The stress once gave `SIGBUS` in the middle of a growing file,** with no fault, on a host that was far overloaded (seed 14150012). That seed passed with a trace, so the cause is not known. A size that is late holds copies, but cannot hold a mapping.
-- **Holes by `MADV_REMOVE`, io_uring and 32-bit programs** still lose stores and wait for readers (L33, H20), since their calls cannot be recognised. Readers that never pause can keep any punch from ending.
+- **A call can still be overtaken** by a truncation (W10). [sigbus.md](sigbus.md) narrows that, and has the causes of the stress's `SIGBUS`.
+- **Holes by io_uring and 32-bit programs** still lose stores and wait for readers (L33, H20), since their calls cannot be recognised. Readers that never pause can keep any punch from ending.
 - **A store to a new hole's end page is lost** if it equals the byte that the hole replaced, and is written back before the caller has finished.
 - **A truncation waits only 20 ms for its last page to go,** if that may be dirty (W25).

@@ -91,8 +91,6 @@ But its lock came back sooner than its size. Of 100 threads that took a lock and
 
 ## What is left
 - **W3,** for an append with no lock that is begun while its node is away, if another machine has resized the file. The next append's position is right.
-- **L27,** on a node that runs no errands, if a thread gets no core for 200 ms between taking the size and sending its request.
 - **W18,** for each machine's first collision after a second's rest or an `fsync`. And **L8,** as above.
-- **A hang on a node that runs no errands,** with no fault. In the unprivileged form of `nor_do_appends_and_truncations_from_all_sides_show_zeroes`, an `open` for appending went round `settle_fully` for ever, in two runs of two. One was of a build from before the 200 ms above.
-  By the code, a size may not fall until the last write's answer is known to be taken in (`imposed_on`), and only an errand or a later call with the inode's lock shows that.
-  Taking it as known after 20 ms ended the hang. But `sendfile` then gave zeroes in two runs of three, and in one of three of `nor_does_a_file_that_two_machines_shorten_at_once`. Whether the change caused those is not known, so it was not kept.
+
+A node without privilege [now runs errands too](sigbus.md#a-node-without-privilege), which has replaced its 200 ms and cured its hang.
