@@ -50,18 +50,7 @@ def by_mapping(file):
     return lambda start: mapping.load(start, len(SAVED))
 
 
-def by_later_mapped_pages(file):
-    look = by_mapping(file)
-    return lambda start: look(start + -start % PAGE)[: len(SAVED) - PAGE]
-
-
-def by_mapping_at_last(file):
-    """The first load has the page filled during the lapse."""
-    look = by_mapping(file)
-    return lambda start: (look(start), file.read(1), look(start))[-1]
-
-
-def append_while_away(a, b, ways, fault_kind, roads=(by_read, by_sendfile, by_mapping), stats=(False, True)):
+def append_while_away(a, b, ways, fault_kind):
     def watch(name, look, when, old_end, is_done):
         assert may_look[when].wait(WAIT_SECONDS_MAX)
         while not is_done.is_set():
@@ -78,7 +67,7 @@ def append_while_away(a, b, ways, fault_kind, roads=(by_read, by_sendfile, by_ma
 
     may_append, may_look, programs, old_ends = Event(), {"before": Event(), "after": Event()}, [], {}
     # After a `stat`, Linux asks for the file's capabilities between taking the size and copying the bytes.
-    cases = itertools.product(ways, roads, (PAGE, PAGE + 100), stats, may_look)
+    cases = itertools.product(ways, (by_read, by_sendfile, by_mapping), (PAGE, PAGE + 100), (False, True), may_look)
     for way, road, old_end, has_stat, when in cases:
         name, is_done = f"{way.__name__}-{road.__name__}-{old_end}-{has_stat}-{when}", Event()
         old_ends[name] = old_end
@@ -113,25 +102,12 @@ def an_append_never_shows_at_the_end_from_before_a_crash(a, b, *_):
 
 @root_scenario
 def a_cached_append_never_shows_at_the_end_from_before_a_pause(a, b, *_):
-    append_while_away(a, b, [by_fcntl, by_call_flag], "pause", (by_read, by_sendfile, by_later_mapped_pages))
-
-
-@root_scenario
-@open_bug("W52")
-def a_cached_append_never_shows_in_the_mapped_page_of_the_old_end(a, b, *_):
-    append_while_away(a, b, [by_fcntl, by_call_flag], "pause", [by_mapping])
+    append_while_away(a, b, [by_fcntl, by_call_flag], "pause")
 
 
 @root_scenario
 def a_write_past_the_end_from_before_a_cut_clears_no_saved_byte(a, b, *_):
-    append_while_away(a, b, [by_offset], "cut", (by_read, by_sendfile, by_mapping_at_last))
-    append_while_away(a, b, [by_offset], "cut", [by_mapping], stats=[True])
-
-
-@root_scenario
-@open_bug("W52")
-def a_write_past_an_old_end_clears_no_mapped_byte_though_no_stat_came_before(a, b, *_):
-    append_while_away(a, b, [by_offset], "pause", [by_mapping], stats=[False])
+    append_while_away(a, b, [by_offset], "cut")
 
 
 def append_from_two_machines(dirs, way, road):

@@ -528,6 +528,7 @@ impl Vfs {
     pub(crate) fn impose(&self, origin: Origin, vnode: Vnode, attr: Attr) -> AttrReply {
         let attr = self.with_newest_rights(vnode, attr);
         self.errands.give_up_refreshing_below(vnode, u64::MAX);
+        self.pages.of(vnode).inspect(|pages| pages.writing.strays.may_not_ask.set(false));
         if let Some(pages) = self.pages.of(vnode).filter(|_| attr.size < *self.kernel_sizes(vnode).end()) {
             pages.truncated_to.set(Some(attr.size).filter(|size| !size.is_multiple_of(PAGE_BYTES)));
         }
@@ -554,7 +555,7 @@ impl Vfs {
         })
     }
 
-    fn show_times(&self, vnode: Vnode) {
+    pub(crate) fn show_times(&self, vnode: Vnode) {
         if self.settling.showing_times.borrow_mut().insert(vnode) {
             let vfs = self.shared();
             self.host.spawn(async move {

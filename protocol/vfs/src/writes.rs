@@ -158,7 +158,7 @@ impl Vfs {
             if is_cached {
                 self.allow_for_sweep(vnode, len.next_multiple_of(PAGE_BYTES)).await?;
             }
-            let earlier_pieces = pages.writing.awaiting_fsync.take().filter(|it| it.0 == origin.thread);
+            let earlier_pieces = pages.writing.awaiting_fsync.get().filter(|it| it.0 == origin.thread);
             let may_be_later_piece = pages.writing.pauses.is_unfinished.get();
             let is_sync = flags.sync || self.may_lack_descriptor(origin, &pages, fh, &aim).await;
             let closer = pages.writing.closes.closer(fh);
@@ -319,6 +319,7 @@ impl Vfs {
             self.sweep_with_stores(&pages, WHOLE_FILE).await;
             self.settle_after_lock(vnode);
         }
+        self.have_next_write_ask(&pages);
         Ok(saved?)
     }
 

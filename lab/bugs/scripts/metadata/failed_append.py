@@ -2,21 +2,20 @@
 
 A program appends numbered records with O_APPEND and O_DSYNC until the cluster is full. A punch of its first record is
 refused too. Room is freed, and the program writes the refused record again. Each record must then be there once.
-With `by_flag` it appends by RWF_APPEND, and Linux splits each record at the end of its first page.
+With `cached` the file gets O_APPEND from `fcntl`, and Linux splits each record at the end of its first page.
 """
-import ctypes, errno, os, shutil, sys, tempfile, time
+import ctypes, errno, fcntl, os, shutil, sys, tempfile, time
 from pathlib import Path
 import common
 
-BY_FLAG = sys.argv[1:] == ["by_flag"]
-RECORD_BYTES, PUNCH_HOLE = (256 << 10) + 4 * BY_FLAG, 3
+IS_CACHED = sys.argv[1:] == ["cached"]
+RECORD_BYTES, PUNCH_HOLE = (256 << 10) + 4 * IS_CACHED, 3
 libc = ctypes.CDLL(None, use_errno=True)
 
 
 def append(file, number):
-    record = number.to_bytes(4) * (RECORD_BYTES // 4)
     try:
-        return (os.pwritev(file, [record], 0, os.RWF_APPEND) if BY_FLAG else os.write(file, record)) == RECORD_BYTES
+        return os.write(file, number.to_bytes(4) * (RECORD_BYTES // 4)) == RECORD_BYTES
     except OSError as error:
         assert error.errno == errno.ENOSPC
         return False
@@ -25,7 +24,9 @@ def append(file, number):
 def try_it(cluster):
     first, second = cluster.mounts[:2]
     Path(second, "old").write_bytes(os.urandom(40 << 20))
-    file, count = os.open(f"{first}/log", os.O_CREAT | os.O_WRONLY | os.O_DSYNC | (0 if BY_FLAG else os.O_APPEND)), 0
+    access = os.O_RDWR if IS_CACHED else os.O_WRONLY | os.O_APPEND
+    file, count = os.open(f"{first}/log", os.O_CREAT | access | os.O_DSYNC), 0
+    fcntl.fcntl(file, fcntl.F_SETFL, os.O_APPEND)
     while append(file, count + 1):
         count += 1
     other = os.open(f"{first}/log", os.O_WRONLY)

@@ -34,6 +34,10 @@ pub(crate) struct Strays {
     pub are_likely: Cell<bool>,
     /// A plain write has the inode's lock, and has yet to look at the size.
     awaits_size: Cell<bool>,
+    /// The kernel may have taken no attributes in since the last cached write, so the next would come unannounced.
+    pub may_not_ask: Cell<bool>,
+    /// A call that may be waiting for the page of this old end would put strays there, in sight of mappings.
+    awaited_end: Cell<Option<u64>>,
     /// The size has stayed for a call that may be waiting for another machine's save. That save must not wait for the size.
     pub hold_size: Cell<bool>,
 }
@@ -44,9 +48,15 @@ impl Strays {
         self.hold_size.get() && self.unanswered.borrow().is_some()
     }
 
+    pub fn would_meet(&self, filled: &Range<u64>) -> bool {
+        self.awaited_end.get().is_some_and(|end| filled.contains(&end))
+    }
+
     pub(super) fn begin(&self, write: CachedWrite) -> impl Drop {
         self.unanswered.replace(Some(write));
         self.hold_size.set(false);
+        self.may_not_ask.set(true);
+        self.awaited_end.set(None);
         scopeguard::guard((), |()| _ = (self.unanswered.take(), self.hold_size.take()))
     }
 }
@@ -55,8 +65,8 @@ impl Vfs {
     /// The kernel's size may rise to `size` while the result is kept. `None` if it may not yet.
     pub(crate) async fn clear_of_strays(&self, pages: &Rc<FilePages>, size: u64) -> Option<Box<dyn Any>> {
         let (vnode, strays) = (pages.vnode(), &pages.writing.strays);
-        let is_watched = || pages.has_been_read() || self.handles.has_reader(vnode);
-        if !self.may_have_cached_writer(pages) || self.has_caught_up(pages) && !is_watched() {
+        if !self.may_have_cached_writer(pages) || self.has_caught_up(pages) && !self.is_watched(pages) {
+            strays.awaited_end.set(None);
             return Some(Box::new(()));
         }
         let (old_end, began) = (*self.kernel_sizes(vnode).start(), self.host.now());
@@ -67,10 +77,8 @@ impl Vfs {
             if self.host.now() - began >= if awaits_fill { STUCK_AFTER } else { PATIENCE } {
                 strays.hold_size.set(awaits_fill && (strays.are_likely.get() || !self.has_caught_up(pages)));
                 if strays.hold_size.get() || awaits_fill && self.client.holds_map(vnode.ino()) {
-                    if self.client.holds_map(vnode.ino()) {
-                        // So that it goes as soon as the caller has had it.
-                        drop(self.kernel.drop_pages(vnode, old_end..old_end + 1));
-                    }
+                    let is_suspect = strays.are_likely.get() || strays.may_not_ask.get();
+                    strays.awaited_end.set((is_suspect && !self.has_caught_up(pages)).then_some(old_end));
                     return None;
                 }
                 tracing::debug!(?vnode, awaits_fill, "the size rises with no pause");
@@ -78,6 +86,7 @@ impl Vfs {
             }
             let _or_a_request_has_come = self.host.timeout(PEEK_INTERVAL, pause.clone()).await;
         }
+        strays.awaited_end.set(None);
         let unanswered = || strays.unanswered.borrow().clone();
         if let Some(write) = unanswered().filter(|it| it.aim.end > old_end) {
             let goes_on = write.aim.start < size
@@ -99,14 +108,26 @@ impl Vfs {
     /// so whenever it has taken attributes in since the last write.
     pub(crate) async fn catch_up_for_write(&self, origin: Origin, pages: Rc<FilePages>) {
         let (vnode, strays) = (pages.vnode(), &pages.writing.strays);
-        if let SystemCall::Write { appends, .. } = self.kernel.system_call(origin).await
-            && !appends.unwrap_or(strays.are_likely.get())
+        let SystemCall::Write { appends, .. } = self.kernel.system_call(origin).await else { return };
+        strays.are_likely.update(|are| are || appends == Some(true));
+        if !appends.unwrap_or(strays.are_likely.get())
             && self.client.peek(vnode.ino()).await.is_ok_and(|it| it.size > *self.kernel_sizes(vnode).start())
         {
             strays.awaits_size.set(true);
             scopeguard::defer!(strays.awaits_size.set(false));
             let _or_its_write_sweeps = self.host.timeout(4 * PATIENCE, self.settle_unasked(vnode)).await;
         }
+    }
+
+    /// For a writer that comes to rest. Its next write will ask first.
+    pub(super) fn have_next_write_ask(&self, pages: &FilePages) {
+        if pages.writing.strays.may_not_ask.get() && self.is_watched(pages) {
+            self.show_times(pages.vnode());
+        }
+    }
+
+    fn is_watched(&self, pages: &FilePages) -> bool {
+        pages.has_been_read() || self.handles.has_reader(pages.vnode())
     }
 
     async fn appends(&self, write: &CachedWrite) -> bool {
