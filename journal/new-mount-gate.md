@@ -17,7 +17,7 @@ Cures landed after ce89d360. On those, at 72d79c9b, only two rounds of the stres
 | `operations`, `cluster`, `bad_input`, `bench`, `loopback` | 6bf452da | Pass. |
 | `restarts.py`, `contract.py`, `keeper.py` | f0d67b10 | The first passes. One scenario of the second failed (below). The third ran out of the run's time after eight passes. |
 | [The peak](new-mount-at-the-peak.md) | 093ca68b | Passes, by its author's runs. |
-| The 386 cases that were `fixed` at ea180212 | | Not run as a whole in this check. [on-new-mount](retired-cases.md) has those that still fail. Its marks `contract` and `gone` were [read one by one](checking.md), and six were wrong. |
+| The 386 cases that were `fixed` at ea180212 | | Not run as a whole in this check. [on-new-mount](../lab/bugs/on-new-mount) has those that still fail. Its marks `contract` and `gone` were [read one by one](checking.md), and six were wrong. |
 
 ## What stands in the way
 Run the stress with `LARKFS_NEW_MOUNT=true STRESS_SEED=N STRESS_SECONDS=60 cargo test --workspace --test new_mount no_look`. A seed fixes the changes, but not the timing.
@@ -98,7 +98,7 @@ Run a case with `LARKFS_NEW_MOUNT=true lab/bugs/run WORD`, and a scenario with `
 `syncfs` still saves nothing. The mount asks for `FUSE_HAS_SYNCFS`, which Linux 7.3 does not offer.
 
 ### The fixed cases
-[on-new-mount](retired-cases.md) names each case that is not run, with its reason. [checking.md](checking.md#changes-to-tests-since-ea180212) says which of the passing ones were changed, and how.
+[on-new-mount](../lab/bugs/on-new-mount) names each case that is not run, with its reason. [checking.md](checking.md#changes-to-tests-since-ea180212) says which of the passing ones were changed, and how.
 
 | Bug | Pass | Contract | Gone | Fail |
 |---|---|---|---|---|

@@ -27,10 +27,6 @@ def guards(cluster):
     return common.children_of(cluster.processes[0].pid)
 
 
-def keeper(cluster):
-    return int((cluster.disk(0) / "data/keeper").read_text().split()[0])
-
-
 def state(process, field="State"):
     return open(f"/proc/{process}/status").read().split(f"\n{field}:")[1].split()[0]
 

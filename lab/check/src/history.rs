@@ -193,7 +193,7 @@ pub enum Call {
         grip: Grip,
         wait: bool,
     },
-    /// A save, which must fail if the session has lost a lock.
+    /// A read, or on the new mount a save, which must fail if the session has lost a lock.
     Confirm {
         session: Session,
     },
@@ -389,6 +389,8 @@ pub struct History {
     pub outages: Vec<Outage>,
     /// Whether the disks were small enough that "no space" is a right answer.
     pub may_fill: bool,
+    /// Whether to judge it by the new mount's contract.
+    pub new_mount: bool,
     /// Whether reads went through the kernel's pages, so that one which overlaps a write may show parts of both.
     pub buffered_reads: bool,
 }

@@ -15,6 +15,8 @@ use crate::Fault;
 
 /// The step that ends a noise, and has its error, begins with these words.
 pub(crate) const MAKE_NOISE: &str = "make noise";
+/// The step that starts a noise on a door has these words before those of the step that ends it.
+pub(crate) const BEGIN_TO: &str = "begin to ";
 const GAP_MAX: Duration = Duration::from_millis(1);
 
 #[derive(Debug, Clone, Copy)]

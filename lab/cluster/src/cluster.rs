@@ -157,7 +157,7 @@ impl Cluster {
 
     /// Kills `nodes` if need be, starts them all at once, and waits until each mount takes a write.
     pub fn restart(&self, nodes: &[Node]) -> Result<()> {
-        each(nodes, |node| node.kill(Scope::NodeOnly))?;
+        each(nodes, Node::clear)?;
         each(nodes, Node::start)?;
         each(nodes, Node::wait_mounted)?;
         each(nodes, Node::wait_usable)

@@ -35,9 +35,9 @@ const PROBE: &str = r#"echo ok | dd of="$0" conv=fsync status=none && grep -q ok
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum Scope {
     NodeOnly,
-    /// Also its children, such as the one that runs its errands.
+    /// Also its children, such as the one that guards its mount.
     WithGuard,
-    /// Also the mount's keeper, which is no child of the node. That leaves nothing to empty the kernel's caches.
+    /// Also the new mount's keeper, which is no child of the node. That leaves nothing to empty the kernel's caches.
     WithKeeper,
 }
 
@@ -194,12 +194,20 @@ impl Node<'_> {
 
     /// Like `start`, with further options for this one run.
     pub fn start_with(&self, options: &[&str]) -> Result<()> {
-        // The mount stays, with its keeper, for the next node to take over.
-        self.kill(Scope::NodeOnly)?;
+        self.clear()?;
         let others = || self.cluster.nodes().into_iter().filter(|node| node.index != self.index);
         let running = others().filter(|node| node.pid().is_some());
         let seeds = running.chain(others().filter(|node| node.pid().is_none()));
         self.spawn(&seeds.take(MAX_SEEDS).collect::<Vec<_>>(), options)
+    }
+
+    /// The new mount stays, with its keeper, for the next node to take over.
+    pub(crate) fn clear(&self) -> Result<()> {
+        if crate::is_new_mount() {
+            return self.kill(Scope::NodeOnly);
+        }
+        self.kill(Scope::WithGuard)?;
+        self.unmount()
     }
 
     /// With no seeds, founds the cluster.
@@ -240,10 +248,13 @@ impl Node<'_> {
 
     pub fn wait_mounted(&self) -> Result<()> {
         self.wait_for("mount", || Ok(Poll::when(self.is_mounted(), "it is not mounted")))?;
-        // It is mounted while its node is down too. The kernel never answers `statfs` by itself.
-        self.wait_for("answer", || {
-            run_with(Command::new("stat").arg("-f").arg(self.mount()), "", PROBE_LIMIT).map(|_| Poll::Ready)
-        })?;
+        if crate::is_new_mount() {
+            // It is mounted while its node is down too. The kernel never answers `statfs` by itself.
+            self.wait_for("answer", || {
+                run_with(Command::new("stat").arg("-f").arg(self.mount()), "", PROBE_LIMIT)
+                    .map(|_| Poll::Ready)
+            })?;
+        }
         self.processes(Scope::WithGuard).map(drop)
     }
 
@@ -360,9 +371,12 @@ impl Node<'_> {
     }
 
     fn end(&self, scope: Scope, signal: Signal) -> Result<()> {
-        self.processes(scope)?.iter().for_each(|process| process.signal(signal));
-        // A child may be behind a program's call, which waits for the next node.
-        let processes = self.processes(Scope::NodeOnly)?;
+        let mut processes = self.processes(scope)?;
+        processes.iter().for_each(|process| process.signal(signal));
+        if crate::is_new_mount() {
+            // A child may be behind a program's call, which waits for the next node.
+            processes = self.processes(Scope::NodeOnly)?;
+        }
         wait(&format!("node {} to exit", self.index), EXIT_LIMIT, || {
             Ok(Poll::when(!processes.iter().any(|process| process.is_alive()), "it is still there"))
         })

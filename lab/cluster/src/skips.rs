@@ -19,3 +19,8 @@ pub fn has_root() -> bool {
     }
     is_root
 }
+
+/// Whether nodes, which inherit this process's environment, use the new mount.
+pub fn is_new_mount() -> bool {
+    std::env::var("LARKFS_NEW_MOUNT").is_ok_and(|it| it == "true")
+}

@@ -15,7 +15,8 @@ use rustix::io::Errno;
 
 use crate::absence::MOMENT;
 use crate::answer::{Answer, Ino, Status};
-use crate::compare::{self};
+use crate::compare::{self, Comparer};
+use crate::directories::Version;
 use crate::identity::Identity;
 use crate::oracle::Inode;
 use crate::state::{Holdings, State, WHOLE_FILE};
@@ -37,6 +38,8 @@ pub enum Difference {
     AppendPosition,
     /// A directory's size is compared with the oracle's number of entries.
     DirectorySize,
+    /// A directory's times and size may be those that another node has replaced within the last second.
+    DirectoryTimes,
     /// Calls on an `O_PATH` descriptor of a file that was removed over a second ago may give `ESTALE`.
     RemovedInode,
     /// Making a name in a removed directory may fail with another error that applies too.
@@ -45,7 +48,7 @@ pub enum Difference {
     DirectoryLocks,
     /// A call that a lock of a paused node is in the way of is made only once that node is back and has asked for it again.
     LocksOfPausedNode,
-    /// An `fsync` or `rename` is repeated while it gives `EIO`, and a writer of that file is away.
+    /// An `fsync`, `link` or `rename` is repeated while it gives `EIO`, and a writer of that file or of one below it is away.
     WriterIsAway,
     /// A lock call is repeated for a moment while a lock that went with another node's `close` may be in its way.
     LockReleasedByClose,
@@ -60,10 +63,8 @@ pub enum Difference {
 
 impl Difference {
     #[cfg(test)]
-    const SENTENCES: [(Difference, &str); 16] = [
-        (Difference::WorkingDirectoryAfterPause, "`getcwd`, and paths in `/proc`."),
-        (Difference::CopyAfterPause, "gives `EPERM` if its file has grown meanwhile"),
-        (Difference::WriterIsAway, "So is one that a machine which is dead or away was writing"),
+    const SENTENCES: [(Difference, &str); 15] = [
+        (Difference::WriterIsAway, "or has lost its lease and is not back"),
         (
             Difference::ErrorInRemovedDirectory,
             "gives whichever other error applies too, and otherwise `ENOENT`",
@@ -86,6 +87,7 @@ impl Difference {
             "or did while this node was away, the position afterwards is this machine's guess.",
         ),
         (Difference::DirectorySize, "A directory's size is its number of entries"),
+        (Difference::DirectoryTimes, "A directory's times and size may lag by a second on other machines."),
         (
             Difference::RemovedInode,
             "So does an `O_PATH` descriptor of a file that was removed over a second ago",
@@ -267,8 +269,11 @@ pub fn delays(
         Call::Sync(fd) => {
             (!own.descriptors[fd].has_written && has_absent_writer(ino)).then_some(Difference::WriterIsAway)
         }
-        Call::SyncMap(_) | Call::Rename { .. } => has_absent_writer(ino).then_some(Difference::WriterIsAway),
-        Call::WorkingDirectory => {
+        Call::SyncMap(_) | Call::Link { .. } => has_absent_writer(ino).then_some(Difference::WriterIsAway),
+        Call::Rename { .. } => {
+            state.oracle.tree_of(ino).any(has_absent_writer).then_some(Difference::WriterIsAway)
+        }
+        Call::WorkingDirectory if larkfs_cluster::is_new_mount() => {
             let absence = state.absences.get(&own.node).filter(|it| it.lingers_at(asked_at));
             absence.map(|_| Difference::WorkingDirectoryAfterPause)
         }
@@ -312,12 +317,32 @@ fn may_write(holdings: &Holdings, ino: Ino) -> bool {
         || holdings.mappings.values().any(|it| it.inode.ino == ino && it.is_from_writer)
 }
 
-/// Turns the oracle's status of a file into what a mount may show.
-pub fn adjust(state: &State, inode: &Inode, expected: &mut Status, actual: &Status) -> Vec<Difference> {
+/// Turns the oracle's status of a file into what a mount may show. `asked_at` is from before the mount was asked.
+pub fn adjust(
+    state: &State,
+    comparer: &Comparer,
+    (node, asked_at): (Node, Instant),
+    inode: &Inode,
+    expected: &mut Status,
+    actual: &Status,
+) -> Vec<Difference> {
     let mut used = Vec::new();
     if inode.kind == FileType::Directory {
         expected.size = inode.count_entries();
         used.push(Difference::DirectorySize);
+        let is_shown = |size, modified, changed| {
+            size == actual.size
+                && comparer.is_same_time(modified, actual.modified)
+                && comparer.is_same_time(changed, actual.changed)
+        };
+        let was_shown = |it: &&Version| is_shown(it.names.len() as u64, it.modified, it.changed);
+        if !is_shown(expected.size, expected.modified, expected.changed)
+            && let Some(former) = state.directories.lagging(node, inode.ino, asked_at).find(was_shown)
+        {
+            (expected.size, expected.modified, expected.changed) =
+                (actual.size, former.modified, former.changed);
+            used.push(Difference::DirectoryTimes);
+        }
     } else if state.has_unsaved_stores(inode.ino) {
         (expected.modified, expected.changed) = (actual.modified, actual.changed);
         used.push(Difference::UnsavedStores);
@@ -388,7 +413,7 @@ fn saves(state: &State, reader: Node, ino: Ino, range: Range<u64>) -> Vec<Prepar
     for (&program, holdings) in state.programs.iter().filter(|(_, holdings)| holdings.node != reader) {
         // An absent node's writes fail if another changes any part of their file.
         let is_away = state.absences.get(&holdings.node).is_some_and(|it| it.lasts_at(Instant::now()));
-        let matters = |written| overlaps(written) || is_away;
+        let matters = |written| overlaps(written) || is_away && larkfs_cluster::is_new_mount();
         for (&fd, descriptor) in &holdings.descriptors {
             if descriptor.inode.ino == ino && descriptor.unsaved.iter().any(matters) {
                 saves.push(Preparation { reason: Difference::UnsavedWrites, program, call: Call::Sync(fd) });

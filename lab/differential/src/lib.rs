@@ -12,6 +12,7 @@ mod absence;
 mod answer;
 mod compare;
 mod differences;
+mod directories;
 mod error;
 mod failure;
 mod generator;

@@ -11,7 +11,7 @@ use std::path::Path;
 use rustix::fs::{FileType, Mode, OFlags, ResolveFlags, Stat};
 use rustix::io::Errno;
 
-use crate::answer::Ino;
+use crate::answer::{Ino, Time};
 use crate::error::Result;
 use crate::tmpfs::Tmpfs;
 
@@ -81,6 +81,15 @@ impl Oracle {
         }
     }
 
+    /// An inode, and all that was below it at the last survey.
+    pub fn tree_of(&self, ino: Ino) -> impl Iterator<Item = Ino> {
+        let top = self.path_of(ino);
+        let is_below = move |name: &&Name| {
+            top.and_then(|top| name.path.strip_prefix(top)).is_some_and(|it| it.starts_with('/'))
+        };
+        self.names.iter().filter(is_below).map(|name| name.ino).chain([ino])
+    }
+
     /// Whether climbing from `directory`, which may be removed, leads to `ancestor`.
     pub fn is_below(&self, directory: &Inode, ancestor: Ino) -> bool {
         let parent = |it: &Inode| self.resolve(it, "..", true).filter(|_| it.ino != self.root.ino);
@@ -137,6 +146,12 @@ impl Inode {
 
     pub fn mode(&self) -> Mode {
         Mode::from_raw_mode(self.stat().st_mode)
+    }
+
+    /// The modification time and the change time.
+    pub fn times(&self) -> (Time, Time) {
+        let stat = self.stat();
+        (Time::new(stat.st_mtime, stat.st_mtime_nsec as _), Time::new(stat.st_ctime, stat.st_ctime_nsec as _))
     }
 
     pub fn is_removed(&self) -> bool {

@@ -203,13 +203,14 @@ impl Session<'_> {
         let mut subjects = self.state.subjects(program, call);
         self.workers[&program].on_oracle.begin(call);
         let mut expected = self.workers[&program].on_oracle.answer();
-        let actual = self.final_answer(program, call, &subjects, &expected)?;
+        let (actual, asked_at) = self.final_answer(program, call, &subjects, &expected)?;
         let node = self.state.programs[&program].node;
         if let (Call::Stat { at, follow }, Answer::Status(expected), Answer::Status(actual)) =
             (call, &mut expected, &actual)
             && let Some(inode) = self.state.resolve(program, at, *follow)
         {
-            let used = differences::adjust(&self.state, &inode, expected, actual);
+            let used =
+                differences::adjust(&self.state, &self.comparer, (node, asked_at), &inode, expected, actual);
             used.into_iter().for_each(|difference| self.tally.allow(difference));
         }
         let ask_oracle = |call: &Call| {
@@ -250,7 +251,7 @@ impl Session<'_> {
         call: &Call,
         subjects: &[Ino],
         expected: &Answer,
-    ) -> Result<Answer> {
+    ) -> Result<(Answer, Instant)> {
         let began = Instant::now();
         loop {
             let asked_at = Instant::now();
@@ -267,7 +268,7 @@ impl Session<'_> {
                     let actual = self.ask_mount(program, call)?;
                     match differences::delays(&self.state, program, call, subjects, &actual, asked_at) {
                         Some(reason) if actual != *expected && asked_at < began + ANSWER_TIME_MAX => reason,
-                        _ => return Ok(actual),
+                        _ => return Ok((actual, asked_at)),
                     }
                 }
             };

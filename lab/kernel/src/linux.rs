@@ -77,7 +77,7 @@ impl Linux {
             requests: Cell::new(0),
         });
         linux.inodes.borrow_mut().insert(Vnode::ROOT, Rc::downgrade(&linux.root));
-        let node = Node::start(rpc, config, |view, log, cache| {
+        let node = Node::start_fs(rpc, config, |view, log, cache| {
             let vfs = Vfs::start(view, linux.clone(), linux.clone(), |kernel| {
                 Client::start(view, log, cache, kernel)
             });

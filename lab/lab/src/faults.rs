@@ -74,9 +74,10 @@ impl Targets {
 pub struct Processes {
     #[command(flatten)]
     targets: Targets,
-    // It strikes the node's children too, a gain that was not measured. It is off because they end with a dead node anyway.
-    // Turn it on to pause them with it. See journal/keeper.md.
-    /// Also the processes that run each node's errands
+    // It tests the reserve guard, a gain that was not measured. It is off because a node's crash usually
+    // spares its guard. Turn it on after a change to either guard. See
+    // journal/bugs/W4-pages-with-no-guard.md.
+    /// Also the process that guards each node's mount
     #[arg(long)]
     with_guard: bool,
 }

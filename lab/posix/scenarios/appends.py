@@ -11,7 +11,7 @@ from scenario import *
 RWF_NOAPPEND = 0x20
 MIB = 1 << 20
 # The node may not learn their flags, and so refuses one that is aimed at an end which another machine has just moved.
-UNSEEN_WRITES = ASYNCHRONOUS_WRITES
+UNSEEN_WRITES = ASYNCHRONOUS_WRITES if IS_NEW_MOUNT else [ring_write]
 
 
 def plain_write(descriptor, data, offset, flags=0):
@@ -213,7 +213,7 @@ def a_write_goes_where_its_flags_say_or_nowhere_after_a_resize(a, b, *_):
     writes = [mixed_aio_write if it == aio_write else it for it in ASYNCHRONOUS_WRITES]
     for write, (mode, flags, resize, if_refused, wanted), is_paused in itertools.product(writes, shapes, [False, True]):
         # Such a write, at the very end that a paused node has missed, cannot be told from an append (L8).
-        if is_paused and (write != ring_write or flags == RWF_NOAPPEND):
+        if is_paused and (write != ring_write or flags == RWF_NOAPPEND and IS_NEW_MOUNT):
             continue
         with descriptor(b / "f", os.O_TRUNC | mode) as file:
             os.write(file, b"one "), os.fsync(file)
@@ -223,7 +223,8 @@ def a_write_goes_where_its_flags_say_or_nowhere_after_a_resize(a, b, *_):
             except OSError as refusal:
                 error = refusal
             if error:
-                may_be_refused = is_paused and not mode
+                # The old mount cannot tell a plain write from the appends in its batch.
+                may_be_refused = is_paused and not mode if IS_NEW_MOUNT else flags or write == mixed_aio_write
                 assert error.errno in (errno.EAGAIN, errno.EOPNOTSUPP) and may_be_refused, error
                 equal((a / "f").read_bytes(), if_refused)
                 if flags == RWF_NOAPPEND:
@@ -317,9 +318,10 @@ def a_write_that_is_not_to_append_does_not(a, b, *_):
     for write in ALL_WRITES * HAS_NOAPPEND:
         with descriptor(a / "f", os.O_TRUNC | os.O_APPEND) as file:
             os.write(file, b"count=0 record")
-            write(file, b"count=1", 0, RWF_NOAPPEND)
+            with contextlib.nullcontext() if write != ring_write or IS_NEW_MOUNT else fails("ENOTSUP", "EOPNOTSUPP"):
+                write(file, b"count=1", 0, RWF_NOAPPEND)
             os.write(file, b".")
-        equal((b / "f").read_bytes(), b"count=1 record.")
+        equal((b / "f").read_bytes(), b"count=%d record." % (write != ring_write or IS_NEW_MOUNT))
 
 
 @scenario

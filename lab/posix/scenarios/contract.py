@@ -1,4 +1,4 @@
-"""Five rules in which a mount is weaker than one might assume. Each scenario also holds what its rule leaves true."""
+"""The five rules in which the new mount differs from the old. Each scenario also holds what its rule leaves true."""
 
 import fcntl
 import itertools

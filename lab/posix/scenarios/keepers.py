@@ -1,4 +1,4 @@
-"""A mount's keeper is no child of its node."""
+"""The new mount's keeper is no child of its node."""
 
 from pathlib import Path
 

@@ -13,6 +13,16 @@ FILES = 2000
 GUARD_THREADS_MAX = 400
 
 
+def guard_of(node):
+    if IS_NEW_MOUNT:
+        return keeper_of(node)
+    for child in children_of(node):
+        with contextlib.suppress(FileNotFoundError, ProcessLookupError):
+            if b"guard" in Path(f"/proc/{child}/cmdline").read_bytes():
+                return child
+    raise AssertionError("the node has no guard")
+
+
 @scenario
 def a_pause_with_thousands_of_mapped_files_leaves_nothing_stale(a, b, *_):
     def count_threads(guard):
@@ -28,7 +38,7 @@ def a_pause_with_thousands_of_mapped_files_leaves_nothing_stale(a, b, *_):
     changed, counts, is_over = (0, 1, FILES // 2, FILES - 2, FILES - 1), [], threading.Event()
 
     with ThreadPoolExecutor(len(changed) + 1) as pool:
-        counter = pool.submit(count_threads, keeper_of(fault("none", 1)))
+        counter = pool.submit(count_threads, guard_of(fault("none", 1)))
         try:
             with down(1, by="pause"):
                 for number in changed:
@@ -86,10 +96,11 @@ def pages_behind_many_unanswered_fills_and_dirty_pages_are_not_stale(a, b, *_):
                 save(path, b"22", last)
             copies = [pool.submit(sent, file, last) for file, _, last in ends]
             time.sleep(0.5)
-        # The stores have been overtaken, so that file fails.
-        for call in copies.pop(0).result, map.flush, dirty.close:
-            with fails("EIO"):
-                call()
+        if IS_NEW_MOUNT:
+            # The stores have been overtaken, so that file fails.
+            for call in copies.pop(0).result, map.flush, dirty.close:
+                with fails("EIO"):
+                    call()
         equal([copy.result() for copy in copies], [b"22"] * len(copies))
         equal({fill.result()[-2:] for fill in fills}, {b"22"})
 

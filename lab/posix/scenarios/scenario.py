@@ -4,7 +4,6 @@ import contextlib
 import ctypes
 import errno
 import glob
-import functools
 import multiprocessing
 import os
 import subprocess
@@ -17,6 +16,7 @@ MOUNTS = [Path(mount) for mount in sys.argv[1:]]
 NOBODY = 65534
 # Only turns a hang into a failure.
 WAIT_SECONDS_MAX = 120
+IS_NEW_MOUNT = os.environ.get("LARKFS_NEW_MOUNT") == "true"
 
 _scenarios = []
 _forks = multiprocessing.get_context("fork")
@@ -34,31 +34,21 @@ def root_scenario(function):
     print(f"SKIPPED {function.__name__}: needs root", file=sys.stderr)
 
 
+def new_mount_scenario(function):
+    if IS_NEW_MOUNT:
+        return root_scenario(function)
+
+
 def real_time_scenario(function):
     if subprocess.run(["chrt", "--fifo", "1", "true"], stderr=subprocess.DEVNULL).returncode == 0:
         return scenario(function)
     print(f"SKIPPED {function.__name__}: needs real-time priority", file=sys.stderr)
 
 
-def open_bug(bug):
-    """Marks a scenario whose assertion is known to fail. It goes below `@scenario`."""
-
-    def mark(function):
-        @functools.wraps(function)
-        def marked(*dirs):
-            try:
-                function(*dirs)
-                print(f"NOT SHOWN {bug} {function.__name__}", file=sys.stderr)
-            except AssertionError:
-                print(f"EXPECTED FAILURE {bug} {function.__name__}", file=sys.stderr)
-
-        return marked
-
-    return mark
-
-
 def is_chosen(name):
-    return any(word in name for word in os.environ.get("SCENARIO", "").split(","))
+    """On the new mount, a scenario that the file `not-on-new-mount` lists runs only if SCENARIO is its whole name."""
+    wanted, left_out = os.environ.get("SCENARIO", ""), Path(__file__).with_name("not-on-new-mount").read_text().split()
+    return any(word == name or word in name and not (IS_NEW_MOUNT and name in left_out) for word in wanted.split(","))
 
 
 def main():

@@ -6,6 +6,7 @@
 
 mod archive;
 mod batch;
+mod client;
 mod disaster;
 mod fuzz;
 mod heavy;

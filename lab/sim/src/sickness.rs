@@ -109,7 +109,8 @@ impl Nemesis {
             machine.restart();
             let seeds = studio.stations.iter().map(|station| station.computer.address()).collect();
             let (rpc, config) = (machine.rpc(), studio.config(index, Entry::Join(seeds)));
-            started = Some(machine.spawn(crate::studio::start_node(rpc, config)));
+            started =
+                Some(machine.spawn(crate::client::start_node(rpc, config, studio.scenario.plan.new_mount)));
             true
         };
         self.relapses.push((now + span, Box::new(keep_starting)));

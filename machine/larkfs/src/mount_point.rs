@@ -25,6 +25,11 @@ pub struct Protect {
     /// Make it an ordinary directory again.
     #[arg(long)]
     undo: bool,
+    // Then the directory does not pass for an empty one. It is off because only the new mount leaves such a cover in place.
+    // Turn it on with the node's option of that name. See journal/keeper.md.
+    /// Make reads fail too.
+    #[arg(long, env = "LARKFS_NEW_MOUNT", hide = true)]
+    new_mount: bool,
 }
 
 impl Protect {
@@ -43,7 +48,7 @@ impl Protect {
             Ok(())
         } else {
             protect(&dir)
-                .and_then(|()| larkfs_mount::cover(&dir))
+                .and_then(|()| if self.new_mount { larkfs_mount::cover(&dir) } else { Ok(()) })
                 .with_context(|| format!("cannot protect the mount point {shown}"))
         }
     }

@@ -24,8 +24,8 @@ use std::time::Duration;
 
 use anyhow::{Result, anyhow, bail};
 use larkfs_base::Build;
+use larkfs_fuse::{Bridge, Mount};
 use larkfs_host::rpc::Rpc;
-use larkfs_mount::Logic;
 use larkfs_net::Network;
 use larkfs_node::{Config, Node};
 use larkfs_runtime::{Baton, memory};
@@ -48,11 +48,13 @@ const REMINDER_INTERVAL: Duration = Duration::from_secs(10);
 /// For looking at the machine's memory and address.
 const CHORE_INTERVAL: Duration = Duration::from_secs(5);
 const UNCLEAN_STOP: &str = "the stop was not clean: writes that no fsync or close had confirmed may be lost";
+const NO_RESTART: &str = "the default mount cannot keep files open through a restart: end this machine's jobs, then stop the node and start it";
 
 /// What lives under the baton.
 struct Parts {
     rpc: Rpc,
-    mount: Rc<Logic>,
+    bridge: Bridge,
+    new_mount: Option<Rc<larkfs_mount::Logic>>,
     began: larkfs_base::Instant,
     /// Set once the node has joined.
     node: OnceCell<Node>,
@@ -65,7 +67,7 @@ pub fn run(options: NodeOptions) -> Result<()> {
         return predecessor.agree_to_replace(&options);
     }
     let readiness = Readiness::start(options.boot_wait)?;
-    let Site { mount, disk, network, threads, address, mut address_watch, http, listener, config } =
+    let Site { new_mount, disk, network, threads, address, mut address_watch, http, listener, config } =
         Site::claim(&options)?;
     let (mut inbox, post) = Inbox::new(listener)?;
 
@@ -76,17 +78,22 @@ pub fn run(options: NodeOptions) -> Result<()> {
     let restarter = post.clone();
     let restart = move || restarter.send(News::Restart);
     let baton = larkfs_runtime::start(disk.clone(), network.clone(), threads, address, restart)?;
+    let takes_risk = options.risk_wrong_answers;
     let bare_baton = baton.map(|_, _| ());
     let baton = baton.build(|rpc, host| {
-        let (rpc, began) = (rpc.clone(), host.now());
-        let logic = mount.logic(host, bare_baton);
-        std::future::ready(logic.map(|mount| Rc::new(Parts { rpc, mount, began, node: OnceCell::new() })))
+        let (rpc, bridge) = (rpc.clone(), Bridge::new(host, takes_risk));
+        let logic = new_mount.as_ref().map(|mount| mount.logic(host, bare_baton)).transpose();
+        std::future::ready(logic.map(|new_mount| {
+            Rc::new(Parts { rpc, bridge, new_mount, began: host.now(), node: OnceCell::new() })
+        }))
     })?;
     start(&baton, config, post.clone());
     follow_seeds_until_joined(&baton, &options)?;
     http.map(|listener| http::serve(listener, baton.clone(), options.http_paths)).transpose()?;
 
     let (mut is_serving, mut has_started, mut restart) = (false, false, None);
+    let mut mount = None;
+    let awaits_new_keeper = || new_mount.as_ref().is_some_and(larkfs_mount::Mount::awaits_new_keeper);
     let history_server = Server::new(&baton, |parts| Some(parts.node.get()?.history().clone()));
     let mut trimmer = memory::Trimmer::default();
     let outcome = loop {
@@ -105,13 +112,16 @@ pub fn run(options: NodeOptions) -> Result<()> {
             News::Command(Request::History, replier) if has_started => {
                 history_server.serve(replier.keep_open())
             }
+            News::Command(Request::Restart { .. }, replier) if new_mount.is_none() => {
+                replier.reply::<()>(Err(NO_RESTART.into()))
+            }
             News::Command(Request::Restart { needs_turn }, replier) => {
-                let is_settled = has_started && !mount.awaits_new_keeper();
+                let is_settled = has_started && !awaits_new_keeper();
                 let own = Predecessor::describe(&baton, &options, &disk).filter(|_| is_settled);
                 successor::consider(&baton, own, needs_turn, replier, post.clone())
             }
             News::Command(Request::ServingVersion, replier) => {
-                replier.reply(Ok((has_started && !mount.awaits_new_keeper()).then(|| Build::this().version)))
+                replier.reply(Ok((has_started && !awaits_new_keeper()).then(|| Build::this().version)))
             }
             News::MayRestart(replier) => {
                 restart = Some(replier);
@@ -122,7 +132,7 @@ pub fn run(options: NodeOptions) -> Result<()> {
             }
             News::Reload => reload_keys(&options, &network),
             News::Started(Err(error)) => {
-                mount.withdraw();
+                new_mount.into_iter().for_each(|mount| mount.withdraw());
                 return Err(error);
             }
             News::Started(Ok(())) => {
@@ -136,14 +146,28 @@ pub fn run(options: NodeOptions) -> Result<()> {
                 pulse::start(disk.clone(), post.clone())?;
                 let post = post.clone();
                 let unmounted = move || post.send(News::Unmounted);
-                mount.serve(&baton, |parts| &parts.mount, options.risk_wrong_answers, unmounted)?;
+                let (dir, disk) = (&options.mount, disk.clone());
+                if let Some(new_mount) = &new_mount {
+                    new_mount.serve(
+                        &baton,
+                        |parts| parts.new_mount.as_deref().expect("it was made above"),
+                        takes_risk,
+                        unmounted,
+                    )?;
+                } else {
+                    match Mount::start(baton.clone(), |parts| &parts.bridge, dir, &source, disk, unmounted) {
+                        Ok(mounted) => mount = Some(mounted),
+                        Err(error) => break Err(error.into()),
+                    }
+                }
                 is_serving = true;
                 tracing::info!(%address, mount = %options.mount.display(), "serving");
                 readiness.report_mounted();
             }
             News::Restart => return Err(begin_again()),
             News::Unmounted => {
-                mount.expect_no_successor();
+                mount = None;
+                new_mount.iter().for_each(larkfs_mount::Mount::expect_no_successor);
                 // The others rely on this node, and a supervisor starts only one again that has failed.
                 break Err(anyhow!(
                     "somebody has unmounted the file system; to stop a node, send it SIGTERM"
@@ -164,19 +188,21 @@ pub fn run(options: NodeOptions) -> Result<()> {
             _ => readiness::ask_for_more_time(),
         }
     }
+    mount.iter().for_each(Mount::unmount);
     let stopped = stop(&baton, &mut inbox, restart.is_some(), post.clone());
     if let Some(replier) = restart.filter(|_| !inbox.is_told_to_stop()) {
         tracing::info!("restarting");
-        mount.ask_for_new_keeper();
+        new_mount.iter().for_each(larkfs_mount::Mount::ask_for_new_keeper);
         replier.reply(Ok(Restart::Begun { has_saved_all: stopped.is_ok() }));
         let error = successor::exec(successor::program());
         tracing::error!("going on with the old program: {error:#}");
         return Err(begin_again());
     }
     // A supervisor starts only a node again that has failed.
-    if outcome.is_ok() && !inbox.expects_successor() {
-        mount.expect_no_successor();
-    }
+    new_mount
+        .iter()
+        .filter(|_| outcome.is_ok() && !inbox.expects_successor())
+        .for_each(larkfs_mount::Mount::expect_no_successor);
     outcome.and(stopped)
 }
 
@@ -224,13 +250,22 @@ fn start(baton: &Baton<Rc<Parts>>, config: Config, post: Post) {
     baton.enter(|parts, host| {
         let parts = parts.clone();
         host.spawn(async move {
-            let started = Node::start_with_history(&parts.rpc, config, |view, log, cache, history| {
-                parts.mount.show_history(history);
-                // The main thread needs the baton to act on this.
-                post.send(News::CanServe);
-                parts.mount.start_client(view, |kernel| larkfs_fs::Client::start(view, log, cache, kernel))
-            });
-            let started = started.await.map(|node| {
+            let started = match &parts.new_mount {
+                Some(mount) => {
+                    Node::start_with_history(&parts.rpc, config, |view, log, cache, history| {
+                        mount.show_history(history);
+                        // The main thread needs the baton to act on this.
+                        post.send(News::CanServe);
+                        mount.start_client(view, |kernel| larkfs_fs::Client::start(view, log, cache, kernel))
+                    })
+                    .await
+                }
+                None => Node::start(&parts.rpc, config, parts.bridge.kernel()).await.inspect(|node| {
+                    parts.bridge.attach(&node.client(), node.view());
+                    post.send(News::CanServe);
+                }),
+            };
+            let started = started.map(|node| {
                 parts.rpc.host().spawn(node.clone().keep_chronicle());
                 parts.rpc.host().spawn(node.operator().clone().keep_recent_vitals());
                 parts.node.get_or_init(|| node);
@@ -258,13 +293,15 @@ fn stop(baton: &Baton<Rc<Parts>>, inbox: &mut Inbox, is_restart: bool, post: Pos
     tracing::info!("stopping");
     let has_successor = is_restart || inbox.expects_successor();
     baton.enter(|parts, host| {
-        let (node, mount, clock) = (parts.node.get().cloned(), parts.mount.clone(), host.clone());
+        let has_successor = has_successor && parts.new_mount.is_some();
+        let (node, mount, clock) = (parts.node.get().cloned(), parts.new_mount.clone(), host.clone());
         host.spawn(async move {
             let is_clean = match node {
                 Some(node) => {
                     let is_kernel_empty = Cell::new(false);
                     let save = async {
                         let is_saved = node.save_all().await;
+                        let Some(mount) = mount else { return is_saved };
                         is_kernel_empty.set(mount.prepare_for_stop().await);
                         is_saved && node.save_all().await
                     };

@@ -3,7 +3,7 @@
 //!
 //! | File | Mechanism |
 //! |---|---|
-//! | `mount`, `mount_point`, `attach`, `needs`, `table` | Mounting, and the kernel's list of mounts. |
+//! | `mount`, `mount_point`, `attach`, `needs`, `page_limit`, `table` | Mounting, and the kernel's list of mounts. |
 //! | `wire`, `readers`, `server` | The way of a request from the kernel to a task, and of its reply back. |
 //! | `calls`, `errno` | Each kind of request, as a call of the rules. |
 //! | `patience` | When a waiting request is given up. |
@@ -24,6 +24,7 @@ mod linux;
 mod mount;
 mod mount_point;
 mod needs;
+pub mod page_limit;
 mod patience;
 mod readers;
 mod server;

@@ -124,7 +124,7 @@ impl Changes {
         let name = Name::new(name)?;
         self.session.require_shards().await?;
         self.vouch_for_file(target).await?;
-        let done = self.change_names_detached(Change::Link { dir, name, target }).await?;
+        let done = self.change_names_detached(Change::Link { dir, name, target, vouched_for: None }).await?;
         self.metadata.with_own_writes(attr_after(done)?).await
     }
 
@@ -150,13 +150,14 @@ impl Changes {
         let (name, new_name) = (Name::new(name)?, Name::new(new_name)?);
         self.session.require_shards().await?;
         let rename = |victim| {
-            let (name, new_name) = (name.clone(), new_name.clone());
+            let (name, new_name, vouched_for) = (name.clone(), new_name.clone(), None);
             self.change_names_detached(Change::Rename {
                 dir,
                 name,
                 new_dir,
                 new_name,
                 replace,
+                vouched_for,
                 victim,
                 leaves,
             })

@@ -8,7 +8,7 @@ use std::path::PathBuf;
 use std::rc::Rc;
 use std::time::Duration;
 
-use larkfs_base::{Bytes, Ino, NodeId, Rope, ShardId};
+use larkfs_base::{Bytes, Ino, Instant, NodeId, Rope, ShardId};
 use larkfs_cache::Cache;
 use larkfs_log::Log;
 use larkfs_map::View;
@@ -97,6 +97,11 @@ impl Client {
     /// Saves all that has been written or stored on this node.
     pub async fn sync(&self) -> Result<()> {
         self.parts.writer.sync().await
+    }
+
+    /// When any writes were last saved.
+    pub fn last_saved(&self) -> Instant {
+        self.parts.writer.last_saved()
     }
 
     /// Whether any writes, or stores that the kernel may still have, have yet to be saved.

@@ -24,7 +24,7 @@ use std::rc::Rc;
 use std::time::Duration;
 
 use futures::future::{Either, join_all, select};
-use larkfs_base::{Bytes, Ino, KIB, MIB, Rope, SEGMENT_BYTES_MAX};
+use larkfs_base::{Bytes, Ino, Instant, KIB, MIB, Rope, SEGMENT_BYTES_MAX};
 use larkfs_cache::Cache;
 use larkfs_host::{Budget, Class, Permit};
 use larkfs_log::{Log, SaveError};
@@ -75,6 +75,8 @@ struct Dirty {
     is_stopping: Cell<bool>,
     /// Whether the last commit to be answered found no room for its metadata.
     lacks_metadata_room: Cell<bool>,
+    /// When a commit last succeeded, of any file.
+    last_saved: Cell<Instant>,
 }
 
 impl Writer {
@@ -92,6 +94,7 @@ impl Writer {
             writers_waiting: Cell::new(0),
             is_stopping: Cell::new(false),
             lacks_metadata_room: Cell::new(false),
+            last_saved: Cell::default(),
         };
         Writer {
             files: files.clone(),
@@ -278,6 +281,10 @@ impl Writer {
     pub async fn sync(&self) -> Result<()> {
         self.collect_all_stores().await;
         join_all(self.files.all().iter().map(|file| self.finish(file))).await.into_iter().collect()
+    }
+
+    pub fn last_saved(&self) -> Instant {
+        self.dirty.last_saved.get()
     }
 
     pub fn files_with_writes(&self) -> Vec<Ino> {

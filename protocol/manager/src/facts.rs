@@ -4,7 +4,7 @@
 
 use larkfs_base::{Ino, KIB};
 use larkfs_host::Work;
-use larkfs_meta::{Data, Entry, Extent, Fact, Found, InodeView, Name, Refusal, Token};
+use larkfs_meta::{Data, Entry, Extent, Fact, Found, InodeView, Kind, Name, Refusal, Token, Writers};
 use larkfs_shard::State;
 
 use crate::Manager;
@@ -66,6 +66,20 @@ impl<'a> Facts<'a> {
         if dir.shard() == self.manager.shard && !self.manager.is_in_doubt(&Token::Name(dir, name.clone())) {
             let _directory_may_be_gone = self.name_and_inode(dir, name);
         }
+    }
+
+    /// See [`Found::Leads`].
+    pub fn leads(&self, dir: Ino, after: Option<&Name>) -> Result<Found, Refusal> {
+        let page = self.applied.entries(dir, after, PAGE_ENTRIES_MAX)?;
+        let more_after = page.get(PAGE_ENTRIES_MAX - 1).map(|(name, _)| name.clone());
+        let is_lead = |&Entry { ino, kind }: &Entry| match kind {
+            Kind::File => {
+                ino.shard() != self.manager.shard || self.applied.writers(ino) != Writers::default()
+            }
+            kind => kind == Kind::Directory,
+        };
+        let entries = page.into_iter().map(|(_, entry)| entry).filter(is_lead).collect();
+        Ok(Found::Leads { entries, more_after })
     }
 
     pub fn page(&mut self, dir: Ino, after: Option<&Name>, mut inodes: bool) -> Result<Found, Refusal> {

@@ -47,6 +47,7 @@ pub(crate) struct Prepare {
     /// What the caller needs over the inodes that the steps touch.
     pub rights: Vec<(Ino, Right)>,
     pub now: Timestamp,
+    pub stamp: u64,
     /// A client that will have the new file open, and must be asked before it is deleted.
     pub creator: Option<LeaseId>,
     pub complaint: bool,
@@ -96,6 +97,7 @@ impl Manager {
             Seniority(prepare.now, prepare.transaction.coordinator),
             None,
             |draft| {
+                draft.stamp = prepare.stamp;
                 let prepared = draft.prepare(ticket, prepare.transaction, &prepare.steps)?;
                 if let Some(caller) = &prepare.caller {
                     draft.state().check_rights(caller, &prepare.rights)?;

@@ -45,7 +45,7 @@ pub struct Attr {
     pub rights_version: u64,
     /// Rises whenever the inode gains a name, loses one, or is moved.
     pub names_version: u64,
-    /// Unused, as are the stamps. Level 4 has stored them.
+    /// How often a file has been truncated to nothing. It wraps around.
     pub emptyings: u32,
     pub stamps: Stamps,
     /// When a file's bytes or size last changed. Two snapshots in which this is the same have the same contents.
@@ -99,11 +99,15 @@ impl Attr {
     }
 }
 
-/// Unused. Level 4 has stored them.
+/// When an inode was last changed, by the latest version of the cluster's map that the changer knew. Unlike times, these
+/// can be compared between machines, so they tell the holder of a lost lock what the next holder cannot have touched.
 #[derive(Debug, Clone, Copy, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Stamps {
+    /// Of any change.
     pub attributes: u64,
+    /// Of a file's bytes or size, or of a directory's entries.
     pub contents: u64,
+    /// Of the names that lead to it.
     pub names: u64,
 }
 

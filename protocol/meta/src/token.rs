@@ -31,7 +31,8 @@ pub enum Token {
     /// All of a directory's names, and the absence of all others. A change that its holder submits to
     /// the same shard does not recall it: the holder amends it from the answer, or lets it go.
     Listing(Ino),
-    /// Never granted. Level 4 has stored it.
+    /// A file's bytes in the kernel's page cache. It is always granted, and is recalled just after
+    /// a change instead of before, because dropping pages waits for the reads that fill them.
     Pages(Ino),
     /// The size at which the kernel stops reading an open file. It takes the place of [`Token::Inode`]
     /// for a node that is still reading, and is recalled just after a change, with the new size.
@@ -47,7 +48,8 @@ pub enum Token {
     /// that. A node that lacks it may use the times for less than a second after it asked for them. A change that its
     /// holder submits to the same shard does not recall it, because the answer brings the new times.
     Times(Ino),
-    /// Never granted. Level 4 has stored it.
+    /// The file's size as a lower bound, while the node's kernel finishes a write or a resize. A change takes it by
+    /// [`Submit::holds_size`](crate::Submit::holds_size). It is never recalled: the node surrenders it, or it runs out.
     MinSize(Ino),
     /// An open file's pages in the kernel, which programs may store to. It is recalled before the contents change. A
     /// file's [`Token::Inode`] includes it, and a node that gives that up says whether it keeps this.

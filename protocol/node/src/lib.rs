@@ -11,18 +11,18 @@ use std::time::Duration;
 
 use larkfs_cache::Cache;
 use larkfs_cleaner::Cleaner;
+use larkfs_client::{Client, Kernel};
 use larkfs_council::Membership;
 pub use larkfs_council::{
     Entry, JoinError, Lodging, RefoundError, Refounding, Settings, Verdict, refound, remembered_peers,
 };
-use larkfs_fs::Client;
 use larkfs_history::History;
 use larkfs_host::rpc::Rpc;
 use larkfs_log::Log;
 use larkfs_manager::Managers;
 pub use larkfs_map::Role;
 use larkfs_map::View;
-use larkfs_operator::Operator;
+use larkfs_operator::{AnyClient, Operator};
 use larkfs_repair::Repair;
 use larkfs_store::Store;
 pub use status::{DataState, HistoryStatus, Status};
@@ -73,7 +73,7 @@ struct Parts {
     view: View,
     log: Log,
     cache: Cache,
-    client: Client,
+    client: AnyClient,
     operator: Operator,
     history: History,
 }
@@ -81,10 +81,18 @@ struct Parts {
 impl Node {
     /// Returns once the node is a member and has a lease. A node that has been a member before waits
     /// for its council for as long as that takes.
-    pub async fn start(
+    pub async fn start(rpc: &Rpc, config: Config, kernel: Rc<dyn Kernel>) -> Result<Node, StartError> {
+        Node::start_with(rpc, config, |view, log, cache, _| {
+            AnyClient::Old(Client::start(view, log, cache, kernel))
+        })
+        .await
+    }
+
+    /// As [`Node::start`], with the client of the new mount.
+    pub async fn start_fs(
         rpc: &Rpc,
         config: Config,
-        start_client: impl FnOnce(&View, &Log, &Cache) -> Client,
+        start_client: impl FnOnce(&View, &Log, &Cache) -> larkfs_fs::Client,
     ) -> Result<Node, StartError> {
         Node::start_with_history(rpc, config, |view, log, cache, _| start_client(view, log, cache)).await
     }
@@ -94,7 +102,18 @@ impl Node {
     pub async fn start_with_history(
         rpc: &Rpc,
         config: Config,
-        start_client: impl FnOnce(&View, &Log, &Cache, &History) -> Client,
+        start_client: impl FnOnce(&View, &Log, &Cache, &History) -> larkfs_fs::Client,
+    ) -> Result<Node, StartError> {
+        Node::start_with(rpc, config, |view, log, cache, history| {
+            AnyClient::New(start_client(view, log, cache, history))
+        })
+        .await
+    }
+
+    async fn start_with(
+        rpc: &Rpc,
+        config: Config,
+        start_client: impl FnOnce(&View, &Log, &Cache, &History) -> AnyClient,
     ) -> Result<Node, StartError> {
         let capacity_bytes = config.settings.capacity_bytes;
         let membership = larkfs_council::start(rpc, config.settings).await?;
@@ -109,7 +128,9 @@ impl Node {
         let store = match opened {
             Some(store) => store,
             None => {
-                view.host().spawn(restart::finish(view.clone(), client.clone()));
+                if let AnyClient::New(client) = &client {
+                    view.host().spawn(restart::finish(view.clone(), client.clone()));
+                }
                 open_store().await?
             }
         };
@@ -125,7 +146,19 @@ impl Node {
         Ok(Node(Rc::new(Parts { membership, view, log, cache, client, operator, history })))
     }
 
-    pub fn fs(&self) -> Client {
+    /// The client of a node that [`Node::start`] has started.
+    pub fn client(&self) -> Client {
+        let AnyClient::Old(client) = &self.0.client else { panic!("this node has the new mount's client") };
+        client.clone()
+    }
+
+    /// The client of a node that [`Node::start_fs`] has started.
+    pub fn fs(&self) -> larkfs_fs::Client {
+        let AnyClient::New(client) = &self.0.client else { panic!("this node has the old mount's client") };
+        client.clone()
+    }
+
+    pub fn any_client(&self) -> AnyClient {
         self.0.client.clone()
     }
 
@@ -188,7 +221,7 @@ impl Node {
         }
     }
 
-    /// Saves what is unsaved, hands over the node's duties and gives its lease back.
+    /// Saves what is unsaved, hands over the node's duties and gives its lease back. Unmount first.
     pub async fn stop(&self) {
         self.save_all().await;
         self.leave(false).await

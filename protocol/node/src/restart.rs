@@ -20,7 +20,7 @@ impl Node {
             self.operator().take_turns(vec![view.me()]).await.map_err(|why| why.to_string())?;
         }
         // A stop would give up the writes that it could not save.
-        let why = match view.host().timeout(SAVING_TIME_MAX, self.0.client.sync()).await {
+        let why = match view.host().timeout(SAVING_TIME_MAX, self.fs().sync()).await {
             Ok(Ok(())) => return Ok(()),
             Ok(Err(error)) => format!("this node has writes that it cannot save: {error}"),
             Err(_) => "wait for this node to save its writes".into(),

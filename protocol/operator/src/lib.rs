@@ -17,6 +17,7 @@
 
 mod accept;
 mod activity;
+mod any_client;
 mod check;
 mod harmed;
 mod inspect;
@@ -44,9 +45,9 @@ use larkfs_store::Store;
 
 pub use accept::Acceptance;
 pub use activity::{Activity, BusyDirectory, BusyNode, BusyUser, Share};
+pub use any_client::AnyClient;
 pub use check::{Checked, Condition, Finding, Place};
 pub use harmed::{Bookmarks, Harmed};
-use larkfs_fs::Client;
 pub use locate::{Cached, Location, Stripe};
 pub use names::{Mendings, Mismatch};
 pub use recent::Recent;
@@ -75,7 +76,7 @@ pub enum OperatorError {
 #[derive(Clone)]
 pub struct Operator {
     view: View,
-    client: Client,
+    client: AnyClient,
     cache: Cache,
     log: Log,
     managers: Managers,
@@ -88,7 +89,7 @@ pub struct Operator {
 impl Operator {
     pub fn start(
         view: &View,
-        client: &Client,
+        client: &AnyClient,
         cache: &Cache,
         log: &Log,
         managers: &Managers,

@@ -240,7 +240,7 @@ impl Draft<'_> {
             rights_version: 0,
             names_version: 0,
             emptyings: 0,
-            stamps: Stamps::default(),
+            stamps: Stamps { attributes: self.stamp, contents: self.stamp, names: self.stamp },
             written_in: self.effects.epoch,
             scratch: *scratch,
         };
@@ -275,7 +275,13 @@ impl Draft<'_> {
     pub(crate) fn store_attr_without_recall(&mut self, attr: &mut Attr) {
         attr.ctime = next_change_time(attr.ctime, self.now);
         attr.version += 1;
+        self.restamp(&mut attr.stamps.attributes);
         self.put(keys::inode(attr.ino), attr);
+    }
+
+    /// A stamp never goes back, although one client's map may be older than another's.
+    pub(crate) fn restamp(&self, stamp: &mut u64) {
+        *stamp = self.stamp.max(*stamp);
     }
 
     fn note_new_rights(&mut self, attr: &mut Attr) {
@@ -319,6 +325,8 @@ impl Draft<'_> {
             let cut = (size < attr.size).then(|| Replacement::new(ino, size..attr.size, None));
             self.publish(&mut attr, cut);
             (attr.size, attr.mtime) = (size, self.now);
+            self.restamp(&mut attr.stamps.contents);
+            attr.emptyings = attr.emptyings.wrapping_add(u32::from(size == 0));
         }
         if let Some(mode) = set.mode {
             attr.mode = mode & MODE_BITS;

@@ -25,7 +25,6 @@ pub struct Intent {
     pub transaction: TransactionId,
     pub steps: Vec<Step>,
     pub now: Timestamp,
-    /// Unused. Level 4 has stored it.
     pub stamp: u64,
     /// Until it is decided, what it would make false is neither read nor changed.
     pub effects: Effects,
@@ -68,11 +67,18 @@ impl Draft<'_> {
             }
         }
         let mut rehearsal = Draft::new(self, self.shard, self.now).in_epoch(self.effects.epoch, self.catalog);
+        rehearsal.stamp = self.stamp;
         let subject = rehearsal.take_steps(&steps);
         self.effects = rehearsal.effects;
         steps.retain(|step| !matches!(step, Step::CheckIsWhole(_)));
-        let intent =
-            Intent { ticket, transaction, steps, now: self.now, stamp: 0, effects: self.effects.clone() };
+        let intent = Intent {
+            ticket,
+            transaction,
+            steps,
+            now: self.now,
+            stamp: self.stamp,
+            effects: self.effects.clone(),
+        };
         self.put(keys::intent(ticket), &intent);
         Ok((intent, subject?))
     }
@@ -82,7 +88,7 @@ impl Draft<'_> {
         let Some(intent) = self.state().get(keys::intent(ticket)) else { return };
         self.delete(keys::intent(ticket));
         if commit {
-            (self.now, self.effects.epoch) = (intent.now, intent.effects.epoch);
+            (self.now, self.stamp, self.effects.epoch) = (intent.now, intent.stamp, intent.effects.epoch);
             let is_sound = self.take_steps(&intent.steps).is_ok() || self.state().is_partial();
             assert!(is_sound, "nothing that an intent depends on changes while it stands");
             // A new inode counts from its preparing, since when its creator may have had it open.

@@ -81,6 +81,7 @@ impl Draft<'_> {
 
     pub(crate) fn store_renamed(&mut self, attr: &mut Attr) {
         attr.names_version += 1;
+        self.restamp(&mut attr.stamps.names);
         self.store_attr(attr);
     }
 }

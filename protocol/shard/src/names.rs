@@ -149,6 +149,7 @@ impl Draft<'_> {
         attr.size = attr.size + u64::from(set.is_some()) - u64::from(expect.is_some());
         attr.nlink = attr.nlink + subdirectories(set) - subdirectories(expect);
         attr.mtime = self.now;
+        self.restamp(&mut attr.stamps.contents);
         // Tools skip subdirectories on the word of the link count, so that may not lag as times do.
         match subdirectories(set) == subdirectories(expect) {
             true => self.store_attr_without_recall(&mut attr),

@@ -4,7 +4,7 @@
 //! is abandoned, it is reaped like any orphan.
 
 use larkfs_base::{Epoch, Ino, KIB};
-use larkfs_meta::{Attr, Kind, Refusal, WriteMode};
+use larkfs_meta::{Attr, Kind, Refusal, Token, WriteMode};
 use serde::{Deserialize, Serialize};
 
 use crate::inodes::Orphan;
@@ -69,6 +69,7 @@ impl Draft<'_> {
         if !xattrs.is_empty() {
             self.put(keys::xattrs(attr.ino), &xattrs);
         }
+        self.effects.falsified.insert(Token::Pages(attr.ino));
         self.store_attr(&mut attr);
         self.note_new_contents(&attr, WriteMode::Write);
         Exhumed::Orphan { version: attr.version }

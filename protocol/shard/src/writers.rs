@@ -4,8 +4,9 @@
 //! small, and a file must be marked on a full cluster above all.
 
 use larkfs_base::{Ino, LeaseId};
-use larkfs_meta::{ListedWriter, LossMark, Refusal, WriterId, Writers};
+use larkfs_meta::{ListedWriter, LossMark, Refusal, WriterId, WriterNote, Writers};
 
+use crate::inodes::check_is_file;
 use crate::{Draft, State, keys};
 
 impl State<'_> {
@@ -22,6 +23,54 @@ impl State<'_> {
 }
 
 impl Draft<'_> {
+    /// `run` tells the sender from its node's earlier processes.
+    pub fn note_writer(
+        &mut self,
+        ino: Ino,
+        lease: LeaseId,
+        run: u64,
+        note: WriterNote,
+    ) -> Result<(), Refusal> {
+        check_is_file(&self.load_attr(ino)?)?;
+        let own = ListedWriter { lease, run, mark: LossMark::default() };
+        self.change_writers(ino, |writers| match note {
+            WriterNote::Writing => {
+                writers.listed.retain(|it| it.id() != own.id());
+                // One entry stands for all of the node's earlier processes.
+                let earlier = writers.listed.extract_if(.., |it| it.lease.node == lease.node);
+                let merged = earlier.reduce(|one, other| ListedWriter {
+                    mark: LossMark {
+                        is_reported: one.mark.is_reported && other.mark.is_reported,
+                        is_reopened: one.mark.is_reopened && other.mark.is_reopened,
+                    },
+                    ..other
+                });
+                writers.listed.extend(merged);
+                writers.listed.push(own);
+            }
+            WriterNote::Saved => writers.listed.retain(|it| it.id() != own.id()),
+            WriterNote::Lost { accepted_under } => {
+                let Some(listed) = writers.listed.iter().find(|it| it.id() == own.id()) else { return };
+                // An opening that came after the end of their lease came after the writes, however late they are dropped.
+                let is_reopened = listed.mark.is_reopened
+                    && accepted_under.is_some_and(|it| it <= listed.lease)
+                    && writers.loss.is_none_or(|earlier| earlier.is_reopened);
+                writers.loss = Some(LossMark { is_reported: false, is_reopened });
+            }
+            WriterNote::Opening | WriterNote::Reported => {}
+        });
+        match note {
+            WriterNote::Opening => {
+                self.change_marks(ino, |mark| Some(LossMark { is_reopened: true, ..mark }))
+            }
+            WriterNote::Reported => {
+                self.change_marks(ino, |mark| Some(LossMark { is_reported: true, ..mark }))
+            }
+            WriterNote::Writing | WriterNote::Saved | WriterNote::Lost { .. } => {}
+        }
+        Ok(())
+    }
+
     /// Lists the creator of a file that is being born.
     pub(crate) fn list_first_writer(&mut self, ino: Ino, writer: ListedWriter) {
         self.put(keys::writers(ino), &Writers { listed: vec![writer], loss: None });

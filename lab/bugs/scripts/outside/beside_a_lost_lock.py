@@ -2,11 +2,13 @@
 
 With `writer_that_never_locked`, a stranger has the locked file open for writing, and must be able to write through that.
 With `idle_writer`, the holder stores to a mapping, which is dropped. A stranger that only has that file open must be able to unlock.
+With `new_acl`, the holder must not be shown an ACL that the next holder has set.
 """
 from programs import *
 
 import errno
-from users import HOLDER, STRANGER, become
+
+ACL = "system.posix_acl_access"
 
 
 def outcome(call):
@@ -24,10 +26,10 @@ def locked(path, how):
     return descriptor
 
 
-def take_over(cluster, path, how):
+def take_over(cluster, path, how, meanwhile=list):
     cluster.signal(0, signal.SIGSTOP)
     descriptor = locked(path, how)
-    os.close(descriptor), cluster.signal(0, signal.SIGCONT)
+    meanwhile(), os.close(descriptor), cluster.signal(0, signal.SIGCONT)
     if not cluster.wait(lambda: cluster.meters(0).get("client_locks_lost_total"), 30):
         raise TimeoutError("the node did not learn of the loss")
 
@@ -43,15 +45,14 @@ def writer_that_never_locked(cluster, a, b, c):
     def write(descriptor):
         return outcome(lambda: (os.write(descriptor, b"new"), os.fsync(descriptor), "done")[-1])
     save(a, b"old")
-    stranger = Program(lambda: become(STRANGER) or os.open(a, os.O_WRONLY), write)
-    Program(lambda: become(HOLDER) or locked(a, fcntl.flock), list)
+    stranger = Program(lambda: os.open(a, os.O_WRONLY), write)
+    Program(lambda: locked(a, fcntl.flock), list)
     take_over(cluster, b, fcntl.flock)
     return (answer := ask(stranger)) == "'EIO'", f"the stranger's write gave {answer}"
 
 
 def idle_writer(cluster, a, b, c):
     def prepare():
-        become(STRANGER)
         os.open(f"{a}.data", os.O_RDWR)
         return locked(f"{a}.own", fcntl.lockf)
 
@@ -61,7 +62,6 @@ def idle_writer(cluster, a, b, c):
             pages.sync()
 
     def prepare_to_store():
-        become(HOLDER)
         locked(a, fcntl.lockf), (pages := Map(os.open(f"{a}.data", os.O_RDWR), PAGE)).load(0, 3)
         return pages
     save(f"{a}.data", b"old")
@@ -72,4 +72,15 @@ def idle_writer(cluster, a, b, c):
     return (answer := ask(stranger)) == "'EIO'", f"the stranger's unlock gave {answer}"
 
 
-main([writer_that_never_locked, idle_writer])
+def new_acl(cluster, a, b, c):
+    def acl(user):
+        OWNER, USER, GROUP, MASK, OTHERS = 1, 2, 4, 16, 32
+        entries = (struct.pack("HHi", tag, 4, user if tag == USER else -1) for tag in (OWNER, USER, GROUP, MASK, OTHERS))
+        return struct.pack("I", 2) + b"".join(entries)
+    save(f"{a}.data", b"old"), os.setxattr(f"{a}.data", ACL, acl(1001))
+    holder = Program(lambda: locked(a, fcntl.flock), lambda _: outcome(lambda: os.getxattr(f"{a}.data", ACL) == acl(1002)))
+    take_over(cluster, b, fcntl.flock, lambda: os.setxattr(f"{b}.data", ACL, acl(1002)))
+    return (answer := ask(holder)) == "True", f"the holder was shown the new ACL: {answer}"
+
+
+main([writer_that_never_locked, idle_writer, new_acl])

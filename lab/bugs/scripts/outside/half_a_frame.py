@@ -4,13 +4,14 @@ Exits 1 if that succeeds and a load finds only a part, 0 if not, 2 if the case c
 """
 import os, signal
 from pathlib import Path
-from common import judge, say
+from common import IS_NEW_MOUNT, judge, say
 
 
 def case(c):
     there = Path(c.mounts[0])
-    # Only a move that replaces a file is refused.
-    (there / "frame").write_bytes(b"yesterday")
+    # The new mount refuses only a move that replaces a file.
+    if IS_NEW_MOUNT:
+        (there / "frame").write_bytes(b"yesterday")
     fd = os.open(f"{c.mounts[4]}/draft", os.O_WRONLY | os.O_CREAT)
     os.write(fd, b"first half"), os.fsync(fd), os.write(fd, b", second half")
     c.processes[4].send_signal(signal.SIGSTOP)

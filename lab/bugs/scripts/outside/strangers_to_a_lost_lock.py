@@ -4,8 +4,8 @@ With `epoll`, the `fdinfo` of one of that program's descriptors keeps its reader
 With `thread`, one of its threads has been given the number of the process that took the lock.
 With `process`, it has been given that number itself.
 With `many_descriptors`, it has thousands of them. With `endless_descriptors`, it and its ancestors have more than the node has time to look at.
-With `waiter`, it has opened the locked file for itself, twice. With `exchanged`, it is then sent the lock's descriptor, and must be refused.
-It also passes its own descriptor on and closes it: before the lock is taken, before it is sent the lock's, or after.
+With `waiter`, it has opened the locked file for itself, twice. With `sent`, it is then sent the lock's descriptor, and must be refused.
+So it must with `exchanged`, where it also passes its own descriptor on and closes it: before the lock is taken, before it is sent the lock's, or after.
 With `shell`, it only moves its own descriptor to another number, at any of those times, and the lock's opener has kept that one's.
 With `shell_beside_an_heir`, that opener has ended. With `heir_of_a_waiter`, its parent has opened that file for it, and closed it again.
 With `sent_after_a_restart`, the lock is lost in a crash of its node. The program closes its own descriptor, is sent the lock's, and must be refused.
@@ -13,6 +13,9 @@ With `handed_over_after_a_restart`, the sender then ends. The lock must stay unt
 With `sent_before_a_restart`, the descriptor is sent while the node is down. With `handed_over_before_a_restart`, the sender ends then too.
 With `exchanged_with_the_opener`, it swaps descriptors with the lock's opener, which had closed its own before its child locked through it.
 With `sent_beside_slow_looks`, it is sent the lock's descriptor while another program makes the node's looks slow. With `sent_with_slow_looks`, it does so itself.
+With `beside_a_stopped_reserve`, the node is restarted while its old mount answers nothing, and must serve the new one.
+With `killed_beside_a_stopped_reserve`, it is then killed, and must end.
+With `told_to_stop_after_a_restart`, the thread that has the copies of old descriptors is offered the node's `SIGTERM`, and the node must end.
 With `forgotten_by_a_new_run`, the node is started again with an empty `/run`.
 Exits 1 if that program is refused, or if the lock's heir is not.
 """
@@ -125,6 +128,18 @@ def heir_of_a_waiter(cluster, a, b, c):
     with open(a):
         stranger = Program(list, lambda _: can_stranger_make(f"{a}.new"))
     return verdict(stranger, can_heir_make)
+
+
+def sent(cluster, a, b, c):
+    def send():
+        socket.send_fds(sending, [b"."], [int(it.name) for it in Path("/proc/self/fd").iterdir() if os.path.realpath(it) == os.path.realpath(a)])
+    def receive(_):
+        before = can_make(f"{a}.before")
+        assert socket.recv_fds(receiving, 1, 1)[1]
+        return before and not can_make(f"{a}.after")
+    sending, receiving = socket.socketpair()
+    _, can_heir_make = lose_a_lock(cluster, a, b, send)
+    return verdict(Program(lambda: os.open(a, os.O_RDONLY), receive), can_heir_make)
 
 
 def bystanders_that_close(cluster, a, b, is_exchanged):
@@ -254,6 +269,53 @@ def handed_over_before_a_restart(cluster, a, b, c):
     return handed_over(cluster, a, True, True)
 
 
+@contextlib.contextmanager
+def restart_with_stopped_reserves(cluster, a):
+    def is_reserve(process):
+        with contextlib.suppress(OSError):
+            return (process / "cmdline").read_bytes() == b"larkfs\0reserve-guard\0"
+    save(a, b"o")
+    programs = [Program(lambda: os.open(a, os.O_RDONLY), list), Program(lambda: fcntl.flock(os.open(a, os.O_RDONLY), fcntl.LOCK_EX), list)]
+    reserves = [int(it.name) for it in Path("/proc").glob("[0-9]*") if is_reserve(it)]
+    assert reserves
+    [os.kill(it, signal.SIGSTOP) for it in reserves], cluster.stop(0), cluster.start(0)
+    assert cluster.wait(lambda: cluster.is_mounted(0) and cluster.is_ok())
+    yield
+    [os.kill(it, signal.SIGCONT) for it in reserves], [end(it) for it in programs]
+
+
+def beside_a_stopped_reserve(cluster, a, b, c):
+    with restart_with_stopped_reserves(cluster, a):
+        (reader := Program(list, lambda _: (save(f"{a}.new", b"n"), contents(f"{a}.new"))[1])).go()
+        answer = reader.answer(60)
+    return answer != "b'n'", f"a read on the new mount gave {answer}"
+
+
+def killed_beside_a_stopped_reserve(cluster, a, b, c):
+    with restart_with_stopped_reserves(cluster, a):
+        (node := cluster.processes[0]).kill()
+        has_ended = cluster.wait(lambda: node.poll() is not None, 5)
+    crash(cluster)
+    return not has_ended, f"the killed node has ended: {has_ended}"
+
+
+def told_to_stop_after_a_restart(cluster, a, b, c):
+    """Any thread may get a process's signal. Linux tries first the one whose number `kill` was given."""
+    def is_keeper(thread):
+        with contextlib.suppress(OSError):
+            return (thread / "comm").read_text() == "old-handles\n"
+    save(a, b"o")
+    programs = [Program(lambda: os.open(a, os.O_RDONLY), list), Program(lambda: fcntl.flock(os.open(a, os.O_RDONLY), fcntl.LOCK_EX), list)]
+    crash(cluster)
+    node = cluster.processes[0]
+    keepers = lambda: [int(it.name) for it in Path(f"/proc/{node.pid}/task").iterdir() if is_keeper(it)]
+    assert cluster.wait(keepers)
+    os.kill(keepers()[0], signal.SIGTERM)
+    has_ended = cluster.wait(lambda: node.poll() is not None, 60)
+    [end(it) for it in programs], crash(cluster)
+    return not has_ended, f"the node has ended: {has_ended}"
+
+
 def exchanged_with_the_opener(cluster, a, b, c):
     def open_for_a_child():
         descriptor, (hear, tell) = os.open(a, os.O_RDONLY), os.pipe()
@@ -326,6 +388,9 @@ def forgotten_by_a_new_run(cluster, a, b, c):
     assert os.getppid() == 1, "this hides /run, so it needs the namespaces that lab/bugs/run gives it"
     look = lambda _: can_make(f"{a}.{os.getpid()}")
     programs = [Program(unlock, look), Program(hold(a, fcntl.flock), look), Program(hold(f"{a}.other", fcntl.lockf), look)]
+    # The copy in the data directory is made in the background.
+    copy, last = cluster.disk(0) / "data/locks", os.stat(f"{a}.other").st_ino
+    cluster.wait(lambda: copy.exists() and f"\0{last}\n" in copy.read_text() and copy.read_text().endswith("\0"), 20)
     for _ in range(2):
         subprocess.run(["mount", "-t", "tmpfs", "-o", "mode=755", "run", "/run"], check=True), crash(cluster)
     answers = [it.go() or it.answer(120) for it in programs]
@@ -333,6 +398,7 @@ def forgotten_by_a_new_run(cluster, a, b, c):
     return answers != ["True", "False", "False"] or not is_freed, f"a former holder and two holders may make directories: {answers}; freed: {is_freed}"
 
 
-main([thread, process, epoll, many_descriptors, endless_descriptors, waiter, heir_of_a_waiter, exchanged, shell, shell_beside_an_heir,
+main([thread, process, epoll, many_descriptors, endless_descriptors, waiter, heir_of_a_waiter, sent, exchanged, shell, shell_beside_an_heir,
       sent_after_a_restart, handed_over_after_a_restart, sent_before_a_restart, handed_over_before_a_restart,
+      beside_a_stopped_reserve, killed_beside_a_stopped_reserve, told_to_stop_after_a_restart,
       exchanged_with_the_opener, sent_beside_slow_looks, sent_with_slow_looks, forgotten_by_a_new_run])

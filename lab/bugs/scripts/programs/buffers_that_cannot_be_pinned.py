@@ -1,10 +1,9 @@
 """No fault. A program reads a file into memory that Linux cannot pin, and writes it from there. The ring of a performance counter and a
 secret area stand in for the memory of a graphics card. The same calls are made on a local disk, and with ordinary memory.
 
-With `appending`, the file is opened as a log is, and is only written.
 Exits 1 if a call has failed only on larkfs, 0 if not, and 2 if this kernel offers no such memory.
 """
-import contextlib, ctypes, mmap, os, platform, struct, sys
+import contextlib, ctypes, mmap, os, platform, struct
 from pathlib import Path
 from common import judge, say
 
@@ -27,10 +26,9 @@ def buffers():
 
 def failures(directory, memory):
     Path(directory, "texture").write_bytes(b"x" * 100)
-    flags, calls = (os.O_WRONLY | os.O_APPEND, [os.pwritev]) if "appending" in sys.argv else (os.O_RDWR, [os.preadv, os.pwritev])
-    file, failed = os.open(f"{directory}/texture", flags), set()
+    file, failed = os.open(f"{directory}/texture", os.O_RDWR), set()
     for name, buffer in memory.items():
-        for call in calls:
+        for call in (os.preadv, os.pwritev):
             try:
                 call(file, [memoryview(buffer)[3000:3100]], 0)
             except OSError as error:

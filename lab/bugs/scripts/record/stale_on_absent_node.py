@@ -4,9 +4,11 @@ Node 0 is struck. Node 1 then makes a change, which returns. Programs on node 0 
 A look that waits, or that fails because the node is dead, is right. Name faults, or groups of looks, to run only those.
 Exits 1 if a wrong answer is given, 0 if none is, 2 if the case could not be set up.
 """
-import errno, fcntl, mmap, os, select, shutil, signal, struct, sys, tempfile, termios, time
+import ctypes, errno, fcntl, mmap, os, select, shutil, signal, struct, sys, tempfile, termios, time
 from pathlib import Path
 from common import Cluster, children_of, say
+
+LIBC = ctypes.CDLL(None, use_errno=True)
 
 
 def sent(fd):
@@ -26,6 +28,11 @@ def sendfile(d):
     yield (data := sent(fd)) == b"new" * 5000, f"{len(data)} bytes of {data[:3]}, and 15000 of b'new' were saved"
 
 
+def getcwd(d):
+    yield os.chdir(f"{d}/before")
+    yield os.getcwd().endswith("/after"), os.path.basename(os.getcwd())
+
+
 def fionread(d):
     yield (fd := os.open(f"{d}/file3", os.O_RDONLY))
     yield (left := struct.unpack("i", fcntl.ioctl(fd, termios.FIONREAD, bytes(4)))[0]) == 9000, f"{left}, of a file of 9000 bytes"
@@ -39,8 +46,17 @@ def append_position(d):
     yield (at := os.lseek(fd, 0, os.SEEK_CUR)) == 9005, f"{at}, after appending 5 bytes to 9000"
 
 
+def new_owner(d):
+    fd = os.open(f"{d}/given", os.O_RDONLY)
+    yield os.setuid(4321)
+    try:
+        yield os.fchmod(fd, 0o600) is None, "fchmod worked"
+    except PermissionError:
+        yield False, "the owner's fchmod gave EPERM"
+
+
 FAULTS = ["pause_node", "pause_both", "kill_node", "kill_both"]
-GROUPS = {"pages": [mapping, sendfile], **{look.__name__: [look] for look in (fionread, append_position)}}
+GROUPS = {"pages": [mapping, sendfile], **{look.__name__: [look] for look in (getcwd, fionread, append_position, new_owner)}}
 
 
 def chosen(names):
@@ -67,8 +83,8 @@ def start(look, d):
 
 def case(c, fault):
     here, there = f"{c.mounts[0]}/{fault}", Path(c.mounts[1], fault)
-    os.makedirs(there)
-    for name in "file", "file2", "file3", "log":
+    os.makedirs(there / "before")
+    for name in "file", "file2", "file3", "log", "given":
         (there / name).write_bytes(b"old" * 3000)
     looks = [start(look, here) for group in chosen(GROUPS) for look in GROUPS[group]]
     node = c.processes[0].pid
@@ -82,6 +98,8 @@ def case(c, fault):
             file.write(b"new" * 5000)
             file.flush()
             os.fsync(file)
+    os.rename(there / "before", there / "after")
+    os.chown(there / "given", 4321, 0)
     time.sleep(1)
     for _, _, tell, _ in looks:
         os.write(tell, b".")

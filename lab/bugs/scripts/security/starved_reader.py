@@ -1,10 +1,11 @@
 """A user whose reader of a log gets no core must not stall another machine's append to that log.
 
-    starved_reader.py computing|faulting [in_control_group]
+    starved_reader.py computing|faulting [in_control_group|guard_is_killed]
 
 The reader has a session or a control group of its own with the least weight, so no ordinary priority that its thread is lent
 can help it. It shares one core with busy loops in other sessions. It has mapped the log, and then either only computes,
 or asks for the last page again and again. Exits 1 if an append on another machine takes over 8 s.
+With `guard_is_killed`, it exits 1 if the reader keeps the priority that the guard had lent it just then.
 """
 import atexit, mmap
 from common import *
@@ -60,6 +61,22 @@ def append(path):
     return time.monotonic() - began
 
 
+def keeps_loan(cluster, reader, appending):
+    has_loan = lambda: os.getpriority(os.PRIO_PROCESS, reader) < 0
+    while not appending.done() and not has_loan():
+        time.sleep(0.005)
+    if not appending.done():
+        [os.kill(it, signal.SIGKILL) for it in children_of(cluster.processes[1].pid)]
+        time.sleep(3)
+    return has_loan()
+
+
+def end(programs):
+    say("the reader has kept the loan")
+    [(os.kill(pid, signal.SIGKILL), os.waitpid(pid, 0)) for pid in programs]
+    return 1
+
+
 def case(cluster):
     here, there = (Path(mount, "log") for mount in cluster.mounts[:2])
     os.chmod(cluster.home.parent, 0o755), here.write_bytes(b"x"), here.chmod(0o644)
@@ -70,6 +87,8 @@ def case(cluster):
         time.sleep(0.7)
         with ThreadPoolExecutor() as pool:
             appending = pool.submit(append, here)
+            if "guard_is_killed" in sys.argv and keeps_loan(cluster, programs[0], appending):
+                return end(programs)
             is_in_time = cluster.wait(appending.done, SECONDS_MAX)
             for pid in programs:
                 os.kill(pid, signal.SIGKILL)

@@ -7,7 +7,7 @@ use super::writes::Writes;
 use super::{Promise, Report, held_copies, ledgers, overtaken, sheets};
 use crate::content::{Mark, wrong_cell};
 use crate::history::{Gaze, Shared};
-use crate::noise::MAKE_NOISE;
+use crate::noise::{BEGIN_TO, MAKE_NOISE, Noise};
 use crate::{Call, Event, Fault, History, Nanos, Outage, OutageKind, Reply};
 
 /// How long after a node is back it may still learn that it lost a lock, or a file.
@@ -37,9 +37,13 @@ pub(super) fn check(history: &History, writes: &Writes, report: &mut Report) {
             Some(Reply::Failed(fault))
                 if tells_of_dropped_writes(fault) && reports_killed_writers(history, event) => {}
             Some(Reply::Failed(fault))
-                if (tells_of_dropped_writes(fault) || is_bus_error(fault))
+                if history.new_mount
+                    && (tells_of_dropped_writes(fault) || is_bus_error(fault))
                     && overtaken::excuses(history, event) => {}
-            Some(Reply::Failed(fault)) if held_copies::excuses(history, event, fault) => {}
+            Some(Reply::Failed(fault))
+                if !history.new_mount && is_io_error(fault) && refuses_to_link_a_door(history, event) => {}
+            Some(Reply::Failed(fault))
+                if history.new_mount && held_copies::excuses(history, event, fault) => {}
             Some(Reply::Failed(fault)) if refuses_a_file_left_open(history, event, fault) => {}
             Some(Reply::Failed(fault)) if refuses_a_file_with_pages(history, event, fault) => {}
             Some(Reply::Failed(fault)) => {
@@ -151,7 +155,7 @@ pub(super) fn claims_a_blank_scene(history: &History, event: &Event) -> bool {
 /// written, so it cannot be moved: for good after a crash, and otherwise until that node is back.
 fn refuses_a_file_left_open(history: &History, failed: &Event, fault: &Fault) -> bool {
     let Call::Move { from, replace } = failed.call else { return false };
-    if !replace {
+    if history.new_mount && !replace {
         return false;
     }
     let is_blank = |event: &&Event| {
@@ -200,6 +204,25 @@ fn refuses_a_file_with_pages(history: &History, failed: &Event, fault: &Fault) -
             .outages
             .iter()
             .any(|it| it.from <= failed.ended && may_hide_writes_from(it, failed) && had_pages(it))
+}
+
+/// A file gets no new name if a node has gone while it was writing that file, or has found no room for those writes.
+/// One kind of noise writes a door.
+fn refuses_to_link_a_door(history: &History, failed: &Event) -> bool {
+    let Call::Step(step) = &failed.call else { return false };
+    let Some(path) = step.strip_prefix(&Noise::Link.step("")) else { return false };
+    let writing = Noise::Write.step(path);
+    let (begin, end) = (Call::Step(format!("{BEGIN_TO}{writing}")), Call::Step(writing));
+    let was_writing = |outage: &Outage| {
+        let events = || history.events.iter().filter(|event| event.node == outage.node);
+        let begun = events().filter(|it| it.call == begin && it.began <= outage.until.min(failed.ended));
+        let has_ended = |it: &&Event| it.ended.saturating_add(LISTED_AFTER_DROP_TIME) < outage.from;
+        begun.count() > events().filter(|it| it.call == end).filter(has_ended).count()
+    };
+    let found_no_room = |it: &Event| it.call == end && it.began <= failed.ended && it.found_no_room();
+    let mut outages = history.outages.iter().filter(|outage| outage.from <= failed.ended);
+    outages.any(|outage| may_hide_writes_from(outage, failed) && was_writing(outage))
+        || history.events.iter().any(found_no_room)
 }
 
 /// After a crash that is so for good, and otherwise until the node is back.

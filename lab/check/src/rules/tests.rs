@@ -4,7 +4,7 @@ use super::{Promise, check};
 use crate::content::{self, CELL_BYTES, Mark, Run};
 use crate::doors::{Door, Latch};
 use crate::history::{Edit, Gaze, Place, Shared};
-use crate::noise::Noise;
+use crate::noise::{BEGIN_TO, Noise};
 use crate::{Call, Event, Fault, Grip, History, Label, Outage, OutageKind, Reply};
 
 const LEDGER: Shared = Shared::Ledger(0);
@@ -47,7 +47,13 @@ fn violations_despite(kind: OutageKind, node: usize, steps: &[Step]) -> Vec<Prom
         }
     });
     let outages = vec![Outage { node, kind, from: 0, until: 1000 }];
-    let report = check(&History { events: timed.collect(), outages, may_fill: false, buffered_reads: false });
+    let report = check(&History {
+        events: timed.collect(),
+        outages,
+        may_fill: false,
+        new_mount: false,
+        buffered_reads: false,
+    });
     report.violations.iter().map(|violation| violation.promise).collect()
 }
 
@@ -201,9 +207,15 @@ fn a_change_in_doubt_may_not_apply_minutes_and_many_changes_later() {
             Event { node, call, began, ended: began + 5, reply }
         });
         let outages = vec![Outage { node: DOOMED, kind: OutageKind::Crash, from: 0, until: 1000 }];
-        check(&History { events: timed.collect(), outages, may_fill: false, buffered_reads: false })
-            .violations
-            .is_empty()
+        check(&History {
+            events: timed.collect(),
+            outages,
+            may_fill: false,
+            new_mount: false,
+            buffered_reads: false,
+        })
+        .violations
+        .is_empty()
     };
     assert!(is_clean(0) && !is_clean(2));
 }
@@ -216,9 +228,15 @@ fn a_call_that_hangs_on_a_healthy_node_is_caught_though_the_node_crashes_later()
         Event { node: 0, call: Call::Audit, began: 2 * HOUR, ended: 2 * HOUR + 5, reply: DONE },
     ];
     let is_clean = |outages| {
-        check(&History { events: events.clone(), outages, may_fill: false, buffered_reads: false })
-            .violations
-            .is_empty()
+        check(&History {
+            events: events.clone(),
+            outages,
+            may_fill: false,
+            new_mount: false,
+            buffered_reads: false,
+        })
+        .violations
+        .is_empty()
     };
     assert!(!is_clean(Vec::new()));
     let crash = Outage { node: DOOMED, kind: OutageKind::Crash, from: HOUR, until: HOUR + 1000 };
@@ -324,7 +342,9 @@ fn only_a_node_that_was_away_for_ten_minutes_may_lose_an_open_file() {
         let event = |call, reply| Event { node: 0, call, began: until, ended: until + 5, reply };
         let events = vec![event(Call::Reread { mark: A }, Some(reply)), event(Call::Audit, DONE)];
         let outages = vec![Outage { node: 0, kind: OutageKind::Absence, from: 0, until }];
-        check(&History { events, outages, may_fill: false, buffered_reads: false }).violations.is_empty()
+        check(&History { events, outages, may_fill: false, new_mount: false, buffered_reads: false })
+            .violations
+            .is_empty()
     };
     let stale = || Reply::Failed(Fault::Refused("stale".into()));
     assert!(is_clean(601, stale()) && is_clean(601, Reply::Holds(A)));
@@ -332,12 +352,50 @@ fn only_a_node_that_was_away_for_ten_minutes_may_lose_an_open_file() {
 }
 
 #[test]
-fn a_link_may_not_refuse_a_door_whose_writer_has_gone() {
+fn a_link_may_refuse_only_a_door_whose_writer_has_gone() {
     let eio = Some(Reply::Failed(Fault::Other(rustix::io::Errno::IO.to_string())));
-    let write = (DOOMED, Call::Step(Noise::Write.step("door")), None);
-    let link = |reply| (0, Call::Step(Noise::Link.step("door")), reply);
-    assert!(broken(&[write.clone(), link(DONE)]).is_empty());
-    assert!(!broken(&[write, link(eio)]).is_empty());
+    let is_excused = |node, begun: Noise, path, refused: Noise| {
+        let begin = (node, Call::Step(format!("{BEGIN_TO}{}", begun.step(path))), DONE);
+        broken(&[begin, (0, Call::Step(refused.step("door")), eio.clone())]).is_empty()
+    };
+    assert!(is_excused(DOOMED, Noise::Write, "door", Noise::Link));
+    assert!(!is_excused(1, Noise::Write, "door", Noise::Link));
+    assert!(!is_excused(DOOMED, Noise::Times, "door", Noise::Link));
+    assert!(!is_excused(DOOMED, Noise::Write, "another", Noise::Link));
+    assert!(!is_excused(DOOMED, Noise::Write, "door", Noise::Write));
+}
+
+#[test]
+fn or_one_whose_writer_has_found_no_room() {
+    let eio = Reply::Failed(Fault::Other(rustix::io::Errno::IO.to_string()));
+    let is_excused = |noise: Noise, path, reply| {
+        let steps = [
+            (1, Call::Step(noise.step(path)), reply),
+            (0, Call::Step(Noise::Link.step("door")), eio.clone()),
+            (0, Call::Audit, Reply::Done),
+        ];
+        let events = steps.into_iter().zip(1..).map(|((node, call, reply), at)| Event {
+            node,
+            call,
+            began: at,
+            ended: at,
+            reply: Some(reply),
+        });
+        check(&History {
+            events: events.collect(),
+            outages: Vec::new(),
+            may_fill: true,
+            new_mount: false,
+            buffered_reads: false,
+        })
+        .violations
+        .is_empty()
+    };
+    let full = || Reply::Failed(Fault::NoSpace);
+    assert!(is_excused(Noise::Write, "door", full()));
+    assert!(!is_excused(Noise::Write, "door", Reply::Done));
+    assert!(!is_excused(Noise::Write, "another", full()));
+    assert!(!is_excused(Noise::Xattr, "door", full()));
 }
 
 #[test]
@@ -349,9 +407,7 @@ fn a_move_may_refuse_only_a_blank_file_whose_creator_has_gone() {
     };
     assert!(is_excused(DOOMED, NONE) && !is_excused(DOOMED, A) && !is_excused(1, NONE));
     let blank = (DOOMED, Call::Publish { to: LEFT, mark: NONE, replace: false }, DONE);
-    let to_a_free_name = (0, Call::Move { from: LEFT, replace: false }, eio.clone());
-    assert_eq!(broken(&[blank.clone(), to_a_free_name]), [Promise::NoErrors]);
-    let refused = (0, Call::Move { from: LEFT, replace: true }, eio.clone());
+    let refused = (0, Call::Move { from: LEFT, replace: false }, eio.clone());
     assert_eq!(broken(&[blank.clone(), publish(0, A, true, DONE), refused.clone()]), [Promise::Namespace]);
     assert_eq!(broken(&[blank, refused, load(RIGHT, NONE)]), [Promise::Namespace]);
 }
@@ -376,7 +432,9 @@ fn an_fsync_may_report_the_writes_of_killed_programs_but_not_for_ever() {
         events.extend_from_slice(saves);
         events.sort_by_key(|event| event.began);
         let outages = kinds.iter().map(|&kind| Outage { node: 0, kind, from: 0, until: 1000 }).collect();
-        check(&History { events, outages, may_fill: true, buffered_reads: false }).violations.is_empty()
+        check(&History { events, outages, may_fill: true, new_mount: false, buffered_reads: false })
+            .violations
+            .is_empty()
     };
     let (both, report) = ([OutageKind::Absence, OutageKind::Crash], save(32, 2, false, &eio));
     assert!(is_clean(&both, &[save(31, 2, false, &full), report.clone()]));
@@ -402,9 +460,15 @@ fn a_full_cluster_may_refuse_a_save_but_not_a_read_or_a_delete() {
     let is_clean = |call| {
         let event = |call, reply| Event { node: 0, call, began: 0, ended: 5, reply };
         let events = vec![event(call, Some(Reply::Failed(Fault::NoSpace))), event(Call::Audit, DONE)];
-        check(&History { events, outages: Vec::new(), may_fill: true, buffered_reads: false })
-            .violations
-            .is_empty()
+        check(&History {
+            events,
+            outages: Vec::new(),
+            may_fill: true,
+            new_mount: false,
+            buffered_reads: false,
+        })
+        .violations
+        .is_empty()
     };
     assert!(is_clean(Call::Keep { mark: A }));
     assert!(!is_clean(Call::Fetch { mark: A }) && !is_clean(Call::Discard { mark: A }));
@@ -501,12 +565,14 @@ fn a_sick_disk_excuses_no_short_copy_no_lost_lock_and_no_needless_refusal() {
             Some(reply),
         )
     };
-    let (copy, lost) = ([a, b, edit(Edit::Save), short_copy], [lock(victim, Reply::Failed(Fault::LockLost))]);
-    for kind in [OutageKind::Absence, OutageKind::SickDisk] {
-        assert_eq!(broken_despite(kind, victim, &copy), [Promise::Copies]);
+    let histories = [
+        (vec![a, b, edit(Edit::Save), short_copy], Promise::Copies),
+        (vec![lock(victim, Reply::Failed(Fault::LockLost))], Promise::NoErrors),
+    ];
+    for (steps, promise) in histories {
+        assert_eq!(broken_despite(OutageKind::Absence, victim, &steps), []);
+        assert_eq!(broken_despite(OutageKind::SickDisk, victim, &steps), [promise]);
     }
-    assert_eq!(broken_despite(OutageKind::Absence, victim, &lost), []);
-    assert_eq!(broken_despite(OutageKind::SickDisk, victim, &lost), [Promise::NoErrors]);
 
     // A lock that was refused can be in another's way only if it was first granted, and then lost with a lease.
     let refusals = [lock(victim, Reply::Denied), lock(victim + 1, Reply::Denied)];
@@ -529,14 +595,16 @@ fn only_a_descriptor_from_before_a_crash_may_find_its_mount_dead() {
         let look = Call::Look { id: 0, gaze: Gaze::Pages { opened_at, by_copy: false } };
         let events = vec![event(look, Some(Reply::Failed(Fault::Disconnected))), event(Call::Audit, DONE)];
         let outages = vec![Outage { node: 0, kind: OutageKind::Crash, from: 10, until: 20 }];
-        check(&History { events, outages, may_fill: false, buffered_reads: false }).violations.is_empty()
+        check(&History { events, outages, may_fill: false, new_mount: false, buffered_reads: false })
+            .violations
+            .is_empty()
     };
     assert!(is_clean(5) && !is_clean(25));
 }
 
 #[test]
 fn a_save_may_fail_only_if_another_node_rewrote_the_file_while_its_own_was_away() {
-    let is_clean = |file, rival: Option<usize>, absentee: usize| {
+    let is_clean = |file, rival: Option<usize>, absentee: usize, new_mount| {
         let eio = Some(Reply::Failed(Fault::Other(rustix::io::Errno::IO.to_string())));
         let rewrite = rival.map(|node| (node, Call::Write { file, session: 2, cell: 1, mark: B }, DONE));
         let ending = [(0, Call::Save { session: 1, close: true }, eio), (0, Call::Audit, DONE)];
@@ -549,13 +617,20 @@ fn a_save_may_fail_only_if_another_node_rewrote_the_file_while_its_own_was_away(
             reply,
         });
         let outages = vec![Outage { node: absentee, kind: OutageKind::Absence, from: 16, until: 28 }];
-        check(&History { events: events.collect(), outages, may_fill: false, buffered_reads: false })
-            .violations
-            .is_empty()
+        check(&History {
+            events: events.collect(),
+            outages,
+            may_fill: false,
+            new_mount,
+            buffered_reads: false,
+        })
+        .violations
+        .is_empty()
     };
-    assert!(is_clean(LEDGER, Some(1), 0));
-    assert!(!is_clean(LEDGER, None, 0) && !is_clean(LEDGER, Some(0), 0));
-    assert!(!is_clean(LEDGER, Some(1), 1) && !is_clean(LOG, Some(1), 0));
+    assert!(is_clean(LEDGER, Some(1), 0, true));
+    assert!(!is_clean(LEDGER, None, 0, true) && !is_clean(LEDGER, Some(0), 0, true));
+    assert!(!is_clean(LEDGER, Some(1), 1, true) && !is_clean(LOG, Some(1), 0, true));
+    assert!(!is_clean(LEDGER, Some(1), 0, false));
 }
 
 #[test]
@@ -628,6 +703,7 @@ fn a_copy_may_be_refused_only_at_a_lapse_in_which_its_file_has_changed() {
             events: vec![event(edit(Edit::Save), edited_at), event(copy, 300)],
             outages: absent.iter().map(away).collect(),
             may_fill: false,
+            new_mount: true,
             buffered_reads: true,
         };
         super::held_copies::excuses(&history, &history.events[1], &errno.into())

@@ -16,7 +16,7 @@ use crate::content::{self, CELL_BYTES};
 use crate::doors::{Door, Latch};
 use crate::history::{Gaze, Shared};
 use crate::mapping::{MappedPage, PAGE_BYTES};
-use crate::noise::{MAKE_NOISE, Noise, Racket};
+use crate::noise::{BEGIN_TO, MAKE_NOISE, Noise, Racket};
 use crate::{Access, Call, Fault, Label, Line, Mount, PosixMount, Reply};
 
 /// A long watch outlasts a lease, and a short one meets more changes in the making.
@@ -137,6 +137,7 @@ impl<N: Fn(Line)> Worker<PosixMount, N> {
         if Door::can_knock() && !self.one_in(4) {
             let noise = Noise::ALL[self.below(Noise::ALL.len() as u64) as usize];
             step = noise.step(&door.path());
+            self.must(&format!("{BEGIN_TO}{step}"), async { Ok(()) }).await?;
             racket = Racket::start(noise, top, door.path(), door.guard());
             let look =
                 async || if self.one_in(2) { self.turn_a_key(door).await } else { self.knock(door).await };

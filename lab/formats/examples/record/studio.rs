@@ -34,9 +34,11 @@ pub fn start(world: &World, computers: &[Computer]) -> Vec<Node> {
         let settings = Settings::new(entry, format!("ws{}", computer.index()), 256 * MIB as u64);
         let (rpc, config) = (computer.rpc(), Config::new(settings, 4 * MIB));
         computer.spawn(async move {
-            Node::start(&rpc, config, |view, log, cache| Client::start(view, log, cache, Rc::new(NoKernel)))
-                .await
-                .unwrap()
+            Node::start_fs(&rpc, config, |view, log, cache| {
+                Client::start(view, log, cache, Rc::new(NoKernel))
+            })
+            .await
+            .unwrap()
         })
     };
     let starting: Vec<_> = computers.iter().map(start).collect();

@@ -148,7 +148,12 @@ impl Local {
         records.retain(|path| path.extension().is_some_and(|extension| extension == "jsonl"));
         let lines = read_records(&records)?;
         let fills = Fills::of(&lines);
-        let history = History { may_fill: self.may_fill, buffered_reads: true, ..History::merge(lines, 0) };
+        let history = History {
+            may_fill: self.may_fill,
+            new_mount: larkfs_cluster::is_new_mount(),
+            buffered_reads: larkfs_cluster::is_new_mount(),
+            ..History::merge(lines, 0)
+        };
         let timely = self.judge_stalls(&history, struck).and(self.judge_bystanders(struck));
         if let Err(stall) = &timely {
             verdict.note(stall.to_string());

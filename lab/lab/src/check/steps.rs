@@ -116,6 +116,7 @@ impl Load {
 impl Recorder {
     fn open(&self) -> Result<(Recording, PathBuf, Plan)> {
         let plan = Plan {
+            new_mount: larkfs_cluster::is_new_mount(),
             nodes: self.nodes,
             workers_per_node: self.load.workers,
             pause: Duration::from_millis(self.load.pause_ms),
@@ -157,7 +158,9 @@ impl Step {
                     None => is_dismissed.load(Ordering::Relaxed),
                 };
                 let part = locks.map_or(Part::All, |only| if only { Part::Locks } else { Part::AllButLocks });
-                part.become_its_user()?;
+                if plan.new_mount {
+                    part.become_its_user()?;
+                }
                 thread::scope(|scope| {
                     if part != Part::Locks {
                         scope.spawn(|| recording.watch(&dir, plan, recorder.node, is_over));
@@ -195,7 +198,15 @@ impl Step {
                     history.outages.extend(outages);
                 }
                 let mut verdict = Verdict::new();
-                let judged = verdict.judge(&History { may_fill, buffered_reads: true, ..history }, &fills);
+                let judged = verdict.judge(
+                    &History {
+                        may_fill,
+                        new_mount: larkfs_cluster::is_new_mount(),
+                        buffered_reads: larkfs_cluster::is_new_mount(),
+                        ..history
+                    },
+                    &fills,
+                );
                 let first = std::path::absolute(&records[0])?;
                 verdict.keep_if_failed(first.parent().unwrap_or(Path::new("/")), [judged])?;
             }

@@ -5,9 +5,9 @@ use std::rc::Rc;
 use std::time::Duration;
 
 use anyhow::{Context, Result};
+use larkfs_fuse::Bridge;
 use larkfs_host::rpc::Rpc;
 use larkfs_host::{Host, Readings};
-use larkfs_mount::Logic;
 use larkfs_node::{Node, Status, refound};
 use larkfs_operator::{Recent, Survey};
 use larkfs_runtime::{Baton, defer};
@@ -24,17 +24,23 @@ const LOOK_INTERVAL: Duration = Duration::from_millis(10);
 pub(super) fn answer(parts: &Rc<Parts>, host: &Host, request: Request, replier: Replier) {
     let parts = parts.clone();
     host.spawn(async move {
-        let Parts { rpc, mount, node, began } = &*parts;
+        let Parts { rpc, bridge, new_mount, node, began, .. } = &*parts;
         while node.get().is_none() && rpc.host().now() < *began + JOINING_TIME {
             rpc.host().sleep(LOOK_INTERVAL).await;
         }
-        let answer =
-            carry_out(node.get().cloned(), rpc, mount, request).await.map_err(|error| error.to_string());
+        let (node, mount) = (node.get().cloned(), new_mount.clone());
+        let answer = carry_out(node, rpc, bridge, mount, request).await.map_err(|error| error.to_string());
         defer(move || replier.reply(answer));
     });
 }
 
-async fn carry_out(node: Option<Node>, rpc: &Rpc, mount: &Rc<Logic>, request: Request) -> Result<Value> {
+async fn carry_out(
+    node: Option<Node>,
+    rpc: &Rpc,
+    bridge: &Bridge,
+    mount: Option<Rc<larkfs_mount::Logic>>,
+    request: Request,
+) -> Result<Value> {
     let node = || {
         node.as_ref().context("the node is opening its disk, or waiting to hear from its cluster: start most of the other nodes. If their disks are gone, \
              or were put back from backups, run `larkfs accept-loss`")
@@ -61,10 +67,12 @@ async fn carry_out(node: Option<Node>, rpc: &Rpc, mount: &Rc<Logic>, request: Re
             Ok(node) => node.refound(&gone, is_confirmed).await?,
             Err(_) => refound(rpc, &gone, is_confirmed).await?,
         }),
-        Request::PrepareForSleep => json!(mount.clone().prepare_for_sleep().await),
-        Request::Wake => json!(mount.wake()),
+        Request::PrepareForSleep if let Some(mount) = mount => json!(mount.prepare_for_sleep().await),
+        Request::Wake if let Some(mount) = mount => json!(mount.wake()),
+        Request::PrepareForSleep => json!(bridge.prepare_for_sleep().await),
         Request::History => json!(node().map(drop)?),
         Request::Restart { .. } | Request::ServingVersion => unreachable!("the main thread answers these"),
+        Request::Wake => json!(bridge.wake().await),
         Request::Petition(petition) => json!(operator()?.petition(&petition).await?),
     })
 }

@@ -62,6 +62,7 @@ fn a_protected_mount_point_does_not_pass_for_an_empty_directory() {
     }
     let dir = TempDir::new().unwrap();
     let protected = Protected::new(dir.path());
+    assert_eq!(larkfs(&["protect-mount-point", "--new-mount", "--mount"], dir.path()).0, 0);
     assert_eq!(fs::read_dir(dir.path()).unwrap_err().kind(), ErrorKind::NotConnected);
     drop(protected);
     assert_eq!(fs::read_dir(dir.path()).unwrap().count(), 0);
@@ -110,7 +111,9 @@ fn a_node_is_ready_once_it_has_mounted_or_has_waited_long_enough_for_its_cluster
 
         nodes[..2].iter().for_each(|node| node.kill(Scope::WithGuard).unwrap());
         let _service = start_as_a_service(cluster, 2, "1");
-        assert_eq!(fs::read(&scene).unwrap_err().kind(), ErrorKind::NotConnected);
+        let refusal =
+            if larkfs_cluster::is_new_mount() { ErrorKind::NotConnected } else { ErrorKind::NotFound };
+        assert_eq!(fs::read(&scene).unwrap_err().kind(), refusal);
         nodes[..2].iter().for_each(|node| node.start().unwrap());
         eventually("the mount", || scene.exists());
     });

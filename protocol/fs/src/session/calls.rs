@@ -248,12 +248,14 @@ impl Session {
             shard,
             id,
             now,
+            stamp: self.0.view.map().version,
             surrendered: surrendered.clone(),
             still_read: self.0.files.still_read(given_up()),
             still_mapped: given_up().map(Token::ino).filter(keeps_map).collect(),
             handover: handover.map(|_| Handover::Keep),
             change: Some(Change::Withdraw),
             caller: caller.as_deref().cloned(),
+            holds_size: false,
             complaint,
         };
         let request = |lease, complaint| match only_under.is_none_or(|bound| bound == lease)

@@ -110,7 +110,7 @@ impl Writer {
         let _returning = is_last.then(|| file.begin(Activity::Returning));
         let mtime = file.buffer.borrow().shown_time(host.now()).unwrap_or(host.wall_clock());
         let (then, caller) = call.map_or((None, None), |call| (call.set, call.caller.clone()));
-        let change = Change::Commit { ino, writes, mtime, revoke, then, is_last };
+        let change = Change::Commit { ino, writes, mtime, revoke, then, is_last, skips_wait: false };
         let order = Order {
             only_under: Some(lease),
             handover: Some(if is_parting { Handover::Part } else { Handover::Keep }),
@@ -199,6 +199,7 @@ impl Writer {
             batch.tell_caller(Ok(attr));
         }
         buffer.note_committed_size(attr.size);
+        self.dirty.last_saved.set(self.session.host().now());
         self.session.host().meters().add("client_commits", 1);
     }
 

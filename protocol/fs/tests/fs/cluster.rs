@@ -43,7 +43,7 @@ pub fn cluster_with_caches(
         let (rpc, kernel) = (computer.rpc(), Rc::new(KeepingKernel::new(computer.host())));
         let (config, its_kernel) = (Config::new(settings, cache_bytes), kernel.clone());
         let node = computer.run(async move {
-            Node::start(&rpc, config, |view, log, cache| Client::start(view, log, cache, its_kernel))
+            Node::start_fs(&rpc, config, |view, log, cache| Client::start(view, log, cache, its_kernel))
                 .await
                 .unwrap()
         });

@@ -89,14 +89,8 @@ impl Operator {
                 rdev: 0,
                 contents: Bytes::new(),
             };
-            let find = async || self.client.lookup(Ino::ROOT, name.as_bytes()).await.ok().flatten();
-            if find().await.is_none()
-                && self.client.make(Ino::ROOT, name.as_bytes(), directory).await
-                    == Err(larkfs_fs::Error::NoSpace)
-            {
-                return Err(Refusal::NoSpace.into());
-            }
-            if let Some(Attr { ino, kind: Kind::Directory, uid: 0, mode, .. }) = find().await
+            let found = self.client.find_or_make(name.as_bytes(), directory).await?;
+            if let Some(Attr { ino, kind: Kind::Directory, uid: 0, mode, .. }) = found
                 && mode & 0o077 == 0
             {
                 return Ok(ino);

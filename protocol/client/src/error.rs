@@ -1,0 +1,32 @@
+//! Why a call failed. A cluster that cannot be reached is no error: calls wait for it.
+
+use larkfs_meta::Refusal;
+
+#[derive(Debug, Clone, Copy, PartialEq, Eq, thiserror::Error)]
+pub enum Error {
+    /// By a manager, or on its behalf. The change has not happened.
+    #[error(transparent)]
+    Refused(Refusal),
+    #[error("the cluster is full")]
+    NoSpace,
+    #[error("the cluster needs three nodes before it can store anything")]
+    TooFewNodes,
+    #[error("this node was away for too long and lost a lock on the file, with any writes under it")]
+    LockLost,
+    #[error("this node was away for too long, and dropped writes whose program had gone")]
+    WritesLost,
+    #[error("part of the file is lost")]
+    DataLost,
+    #[error("the handle is not open")]
+    BadHandle,
+    #[error("there is no data or hole at or after that offset")]
+    PastEnd,
+}
+
+impl From<Refusal> for Error {
+    fn from(refusal: Refusal) -> Error {
+        if refusal == Refusal::NoSpace { Error::NoSpace } else { Error::Refused(refusal) }
+    }
+}
+
+pub type Result<T> = std::result::Result<T, Error>;

@@ -1,0 +1,46 @@
+//! The file system as calls. FUSE and the simulator both sit on this.
+//!
+//! Any call may be dropped at any `await`: a change is then made whole or not at all. The permission to look at a
+//! file or to open it is the caller's to check. For changes, see [`Client::on_behalf_of`].
+//!
+//! [`Client`] is made of parts. Each part keeps its state to itself, and uses only parts that stand above it here.
+//!
+//! | Part | What it does |
+//! |---|---|
+//! | `traffic` | Counts the bytes read and written, by file. |
+//! | `files` | Records what is open: handles, buffered writes and the locks that are held. Also which files have lost writes. |
+//! | `session` | Calls managers, caches their answers under tokens, and keeps the kernel's caches coherent. |
+//! | `metadata` | Looks up names and attributes. |
+//! | `readdir` | Lists directories. |
+//! | `writer` | Takes bytes from `write` to a commit. |
+//! | `reader` | Reads and prefetches. |
+//! | `locks` | Takes and releases advisory locks. |
+//! | `changes` | Changes names and attributes. |
+//! | `allowance` | Shares out among users what each of them could multiply. |
+
+mod allowance;
+mod changes;
+mod client;
+mod error;
+mod files;
+mod kernel;
+mod locks;
+mod metadata;
+mod readdir;
+mod reader;
+mod session;
+mod traffic;
+mod types;
+mod writer;
+
+pub use client::Client;
+pub use error::{Error, Result};
+pub use kernel::{Claim, Forgetting, Kernel, NoKernel};
+pub use larkfs_meta::{
+    ACCESS_ACL, Attr, CAPABILITY_XATTR, Caller, Capability, Entry, Kind, Lock, LockFamily, LockOwner,
+    MappedIds, Name, NewInode, Refusal, Revocation, SetAttr, Unlinked, XattrMode, Xattrs,
+};
+pub use reader::LongRead;
+pub use session::MOVES_ANNOUNCED_FOR;
+pub use types::{Access, Allocate, DirEntry, Handle, Lookup, Named, Place, Seek, Stat, Usage};
+pub use writer::Reservation;

@@ -1,0 +1,74 @@
+//! Waiting for the locks that have gone with a `close`.
+//!
+//! A lock of a descriptor goes with the release of its handle, of which the kernel tells its node only after `close` has
+//! returned. So before a call that does not wait is refused, the node that is in its way is asked to catch up.
+
+use std::collections::BTreeSet;
+use std::rc::Rc;
+use std::time::Duration;
+
+use larkfs_base::{Ino, NodeId};
+use larkfs_meta::{FinishCloses, Lock};
+
+use super::Locks;
+use crate::files::OpenFile;
+use crate::{Handle, Result};
+
+/// For one answer. The question is put again for as long as the node says that it is still at it.
+const FINISH_TIME_MAX: Duration = Duration::from_secs(1);
+/// A node that has not answered after this long is taken to hold its locks, as it may until its lease ends.
+const CALL_TIME_MAX: Duration = Duration::from_secs(2);
+
+impl Locks {
+    /// Gives up the locks that were taken through a handle which has been released.
+    pub fn release(&self, handle: Handle, opened: Rc<OpenFile>) {
+        let (locks, file) = (self.clone(), opened.file().clone());
+        file.releases.update(|releases| releases + 1);
+        self.session.host().spawn(async move {
+            locks.unlock_handle(handle, opened).await;
+            file.releases.update(|releases| releases - 1);
+        });
+    }
+
+    /// Waits until nothing is in the way of `lock` whose `close` has returned before this call. Returns whether something
+    /// else is.
+    pub async fn await_closes(&self, handle: Handle, lock: &Lock) -> Result<bool> {
+        let (opened, me) = (self.files.opened(handle)?, self.session.view().me());
+        let (file, mut asked) = (opened.file(), BTreeSet::new());
+        loop {
+            let is_lost_here = file.locks.borrow().lost_in_the_way(lock).is_some();
+            let node = if is_lost_here { Some(me) } else { self.conflict(file, lock).await?.map(|it| it.0) };
+            match node {
+                Some(node) if asked.insert(node) => while !self.ask_to_finish(node, file.ino).await {},
+                _ => return Ok(node.is_some()),
+            }
+        }
+    }
+
+    async fn ask_to_finish(&self, node: NodeId, ino: Ino) -> bool {
+        let view = self.session.view();
+        match node == view.me() {
+            true => self.clone().finish_closes(FinishCloses(ino)).await,
+            false if !view.is_client_responsive(node) => true,
+            false => view.rpc().call(node, &FinishCloses(ino), CALL_TIME_MAX).await.unwrap_or(true),
+        }
+    }
+
+    pub(super) async fn finish_closes(self, FinishCloses(ino): FinishCloses) -> bool {
+        let Some(file) = self.files.file(ino) else { return true };
+        let (host, began) = (self.session.host(), self.session.host().now());
+        // `close` itself waits for the locks of a process.
+        if file.locks.borrow().all().any(|(_, it)| !it.holder.is_of_process) {
+            // A kernel whose queue is never empty must not keep a refusal from being given.
+            let _or_it_is_too_busy = host.timeout(FINISH_TIME_MAX, self.session.kernel().catch_up()).await;
+        }
+        let turn = async {
+            if file.releases.get() > 0 {
+                // Tasks begin in order, so after this theirs are in line for their turns.
+                self.session.run_detached(std::future::ready(())).await;
+                drop(file.locking.take(1).await);
+            }
+        };
+        host.timeout(FINISH_TIME_MAX.saturating_sub(host.now() - began), turn).await.is_ok()
+    }
+}

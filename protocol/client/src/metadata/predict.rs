@@ -1,0 +1,196 @@
+//! Predicting which directories will be wanted, and listing them early. A wrong guess costs only a call.
+//!
+//! - Where lookups keep needing the manager, the directory is listed whole. That answers the rest of
+//!   them, misses on search paths included, and brings its small files along.
+//! - Where a tree is being walked, subdirectories are listed before the walk gets to them.
+
+use std::collections::BTreeMap;
+use std::time::Duration;
+
+use larkfs_base::{Ino, Instant};
+use larkfs_meta::{Attr, Entry, INLINE_BYTES_MAX, Kind, Name, Query, Token};
+
+use super::Metadata;
+
+/// Lookups in one directory that go to its manager before it is listed instead.
+const LOOKUPS_BEFORE_LISTING: u32 = 2;
+/// After this many directories have had that many lookups, each soon after the last, a scene is being
+/// loaded: the first lookup lists. Such a listing counts against the rush, unless lookups follow it.
+const RUSH_DIRECTORIES: u32 = 4;
+const RUSH_CREDIT_MAX: u32 = 16;
+const RUSH_GAP_MAX: Duration = Duration::from_millis(250);
+/// A directory that this node writes to is listed only if it seems to be the only writer. Others'
+/// changes would recall the listing, and would have to wait for this node if it died.
+const CHANGES_ALONE_BEFORE_LISTING: u32 = 8;
+/// For this long after a listing, another would probably be wasted.
+const LISTING_PAUSE: Duration = Duration::from_secs(10);
+const DIRECTORIES_WATCHED_MAX: usize = 4096;
+const FILES_WATCHED_MAX: usize = 8192;
+const SUBDIRECTORIES_AHEAD_MAX: usize = 16;
+
+/// What has been seen lately of how each directory is used.
+#[derive(Default)]
+pub(super) struct Predictor {
+    directories: BTreeMap<Ino, Habits>,
+    /// By what name each file was reached.
+    origins: BTreeMap<Ino, (Ino, Name)>,
+    rush: Rush,
+}
+
+/// Evidence that a scene is being loaded. See [`RUSH_DIRECTORIES`].
+#[derive(Default)]
+struct Rush {
+    renewed: Instant,
+    credit: u32,
+}
+
+impl Rush {
+    fn add(&mut self, credit: u32, now: Instant) {
+        let kept = if now - self.renewed <= RUSH_GAP_MAX { self.credit } else { 0 };
+        *self = Rush { renewed: now, credit: RUSH_CREDIT_MAX.min(kept + credit) };
+    }
+
+    fn is_on(&self, now: Instant) -> bool {
+        now - self.renewed <= RUSH_GAP_MAX && self.credit >= RUSH_DIRECTORIES
+    }
+}
+
+/// How one directory has been used.
+#[derive(Default)]
+struct Habits {
+    lookups: u32,
+    /// How many more lookups would show that listing it in a rush was right.
+    lookups_owed: u32,
+    found_files: bool,
+    no_listing_until: Instant,
+    /// The directory's version after this node's last change to it.
+    version: u64,
+    /// Changes in a row from here, with none from elsewhere between them.
+    changes_alone: u32,
+}
+
+impl Predictor {
+    fn habits(&mut self, dir: Ino) -> &mut Habits {
+        if self.directories.len() >= DIRECTORIES_WATCHED_MAX {
+            self.directories.clear();
+        }
+        self.directories.entry(dir).or_default()
+    }
+
+    pub fn note_change(&mut self, dir: Ino, names: u64, after: Option<&Attr>, now: Instant) {
+        let habits = self.habits(dir);
+        let version = after.map_or(0, |attr| attr.version);
+        let alone = version.wrapping_sub(std::mem::replace(&mut habits.version, version)) <= names;
+        habits.changes_alone = if alone { habits.changes_alone.saturating_add(1) } else { 0 };
+        match habits.changes_alone {
+            ..CHANGES_ALONE_BEFORE_LISTING => self.pause_listing(dir, now),
+            CHANGES_ALONE_BEFORE_LISTING => (habits.no_listing_until, habits.found_files) = (now, false),
+            _ => {}
+        }
+    }
+
+    fn pause_listing(&mut self, dir: Ino, now: Instant) {
+        let habits = self.habits(dir);
+        (habits.lookups, habits.no_listing_until) = (0, now + LISTING_PAUSE);
+    }
+
+    /// The listing to ask for in place of a lookup, if it is time for one.
+    pub fn listing_due(&mut self, dir: Ino, now: Instant) -> Option<Query> {
+        let rushed = self.rush.is_on(now);
+        let habits = self.habits(dir);
+        habits.lookups += u32::from(now >= habits.no_listing_until);
+        if habits.lookups <= if rushed { 0 } else { LOOKUPS_BEFORE_LISTING } {
+            return None;
+        }
+        let inodes = rushed || habits.found_files;
+        if rushed {
+            habits.lookups_owed = LOOKUPS_BEFORE_LISTING;
+            self.rush = Rush { renewed: now, credit: self.rush.credit - 1 };
+        } else {
+            self.rush.add(1, now);
+        }
+        self.pause_listing(dir, now);
+        Some(Query::List { dir, after: None, inodes })
+    }
+
+    /// A lookup has needed no call.
+    pub fn note_hit(&mut self, dir: Ino, now: Instant) {
+        let Some(habits) = self.directories.get_mut(&dir).filter(|it| it.lookups_owed > 0) else { return };
+        habits.lookups_owed -= 1;
+        if habits.lookups_owed == 0 {
+            self.rush.add(2, now);
+        }
+    }
+
+    pub fn note_found(&mut self, dir: Ino, name: &Name, attr: &Attr) {
+        self.habits(dir).found_files |= attr.kind != Kind::Directory;
+        if attr.kind == Kind::File && attr.size > INLINE_BYTES_MAX as u64 {
+            if self.origins.len() >= FILES_WATCHED_MAX {
+                self.origins.clear();
+            }
+            self.origins.insert(attr.ino, (dir, name.clone()));
+        }
+    }
+}
+
+impl Metadata {
+    /// Tells the predictor that this node has changed some `names` of a directory, which then had the attributes `after`.
+    pub fn note_change(&self, dir: Ino, names: u64, after: Option<&Attr>) {
+        self.predictor.borrow_mut().note_change(dir, names, after, self.session.host().now());
+    }
+
+    /// The directory and name by which a large file was last looked up, if that is remembered.
+    pub fn origin(&self, ino: Ino) -> Option<(Ino, Name)> {
+        self.predictor.borrow().origins.get(&ino).cloned()
+    }
+
+    /// Going down from a listed directory into one of its own is taken for a walk.
+    pub fn list_ahead(&self, parent: Ino, entries: impl Iterator<Item = Entry>) {
+        if self.session.cached_page(parent, None, 1).is_none() {
+            return;
+        }
+        let subdirectories =
+            entries.filter(|entry| entry.kind == Kind::Directory).take(SUBDIRECTORIES_AHEAD_MAX);
+        for Entry { ino, .. } in
+            subdirectories.filter(|entry| self.session.cached_page(entry.ino, None, 1).is_none())
+        {
+            let metadata = self.clone();
+            self.session.host().spawn(async move { metadata.list_unless_paused(ino).await });
+        }
+    }
+
+    pub async fn list_unless_paused(&self, dir: Ino) {
+        let now = self.session.host().now();
+        if now >= self.predictor.borrow_mut().habits(dir).no_listing_until {
+            self.predictor.borrow_mut().pause_listing(dir, now);
+            self.session
+                .ask_unless_asked(Token::Listing(dir), Query::List { dir, after: None, inodes: true })
+                .await;
+        }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    /// How many of 100 directories are listed at their first lookup, once a rush has begun.
+    fn listed_at_once(later_lookups: u32) -> usize {
+        let (mut predictor, now) = (Predictor::default(), Instant(0));
+        for dir in 0..RUSH_DIRECTORIES {
+            while predictor.listing_due(Ino(dir.into()), now).is_none() {}
+        }
+        let visit = |&dir: &Ino| {
+            let is_listed = predictor.listing_due(dir, now).is_some();
+            (0..later_lookups).for_each(|_| predictor.note_hit(dir, now));
+            is_listed
+        };
+        (100..200).map(Ino).filter(visit).count()
+    }
+
+    #[test]
+    fn a_rush_ends_when_its_listings_go_unused() {
+        assert_eq!(listed_at_once(LOOKUPS_BEFORE_LISTING), 100);
+        assert_eq!(listed_at_once(0), 1);
+    }
+}

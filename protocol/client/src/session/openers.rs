@@ -1,0 +1,49 @@
+//! The two sides of keeping an unlinked file alive while it is open here.
+//!
+//! Before a manager deletes a file, it asks the nodes that may have it open. A file with no name is opened only by
+//! asking, so no open can slip in between the answer and the deletion.
+//!
+//! A file with a name is opened without asking only if its manager has said that the file is on this node's open
+//! list. To shorten that list, the manager takes back all those rights at once.
+
+use std::time::Duration;
+
+use larkfs_base::Ino;
+use larkfs_meta::{Attr, ListOpen, Purpose, Query, WhichOpen};
+
+use super::{Session, inode_in};
+use crate::Result;
+use crate::files::Open;
+
+/// How long an answer about open files waits to learn which files are being created here.
+const CREATION_WAIT: Duration = Duration::from_millis(500);
+
+impl Session {
+    /// Makes sure that a file which is counted as open was not deleted before that.
+    pub async fn confirm_open(&self, open: &Open) -> Result<Attr> {
+        let ino = open.file.ino;
+        let must_ask = self.0.tokens.borrow().must_ask_to_open(ino);
+        if let Some(view) = self.cached_inode(ino, None).filter(|view| view.attr.nlink > 0 && !must_ask) {
+            return Ok(view.attr);
+        }
+        Ok(inode_in(self.ask(Query::Inode { ino, from: 0, purpose: Purpose::Open }).await, ino)?.attr)
+    }
+
+    pub(super) async fn answer_which_open(self, WhichOpen(mut inos): WhichOpen) -> Vec<Ino> {
+        if self.knows_all_open_files().await {
+            inos.retain(|&ino| self.0.kernel.keeps_removed(ino) || self.0.files.is_open(ino));
+        }
+        inos
+    }
+
+    pub(super) async fn answer_list_open(self, ListOpen(shard): ListOpen) -> Option<Vec<Ino>> {
+        self.knows_all_open_files().await.then(|| {
+            self.0.tokens.borrow_mut().give_up_rights_to_open(shard);
+            self.0.files.in_shard(shard)
+        })
+    }
+
+    async fn knows_all_open_files(&self) -> bool {
+        self.host().timeout(CREATION_WAIT, self.0.files.wait_for_creations()).await.is_ok()
+    }
+}

@@ -1,0 +1,550 @@
+//! No node vouches for a file whose writer has gone with unsaved writes, and no other file is held back.
+
+use std::cell::Cell;
+use std::rc::Rc;
+use std::time::Duration;
+
+use larkfs_base::{Bytes, Ino, MIB, Timestamp};
+use larkfs_client::{Access, Client, Error, Handle, Kind, Lock, LockFamily, LockOwner, Place, SetAttr};
+use larkfs_world::World;
+
+use crate::cluster::{LEASE_ENDS, Workstation, cluster, new, noise};
+
+const ROOT: Ino = Ino::ROOT;
+const LOST: Result<(), Error> = Err(Error::WritesLost);
+const LOCK: Lock =
+    Lock { owner: LockOwner { family: LockFamily::Fcntl, id: 1 }, range: 0..1, exclusive: true, pid: 7 };
+
+/// Node 4 has created "new", which is to replace "scene".
+struct Job {
+    world: World,
+    ws: Vec<Workstation>,
+    ino: Ino,
+    handle: Handle,
+}
+
+impl Job {
+    fn new(seed: u64) -> Job {
+        let (world, ws) = cluster(seed, 5);
+        ws[0].save(ROOT, "scene", "old".into());
+        let (named, handle) = ws[4].run(async |fs| fs.create(ROOT, b"new", new(Kind::File)).await).unwrap();
+        Job { world, ws, ino: named.stat.attr.ino, handle }
+    }
+
+    fn write(&self, node: usize, handle: Handle) {
+        self.ws[node].run(async move |fs| fs.write(handle, Place::End, "data".into()).await).unwrap();
+    }
+
+    fn fsync(&self, node: usize, handle: Handle) -> Result<(), Error> {
+        self.ws[node].run(async move |fs| fs.fsync(handle).await)
+    }
+
+    fn only_open(&self) {
+        let ino = self.ino;
+        self.ws[4].run(async move |fs| fs.open(ino, Access::Write).await).unwrap();
+    }
+
+    /// No time passes, so its lease has yet to end.
+    fn lose_writer(&self) {
+        self.world.isolate(&self.ws[4].computer);
+    }
+
+    /// It writes under a lock, which another node takes while it is away. It then goes for good.
+    fn drop_writes(&self) {
+        let lock = |node: usize, handle| self.ws[node].run(async move |fs| fs.lock(handle, LOCK, true).await);
+        lock(4, self.handle).unwrap();
+        self.write(4, self.handle);
+        self.lose_writer();
+        lock(3, self.ws[3].open(self.ino, Access::Write)).unwrap();
+        self.world.heal();
+        self.world.run_for(LEASE_ENDS);
+        self.lose_writer();
+    }
+
+    fn rename(&self, from: &'static str, to: &'static str) -> Result<(), Error> {
+        self.ws[1].run(async move |fs| fs.rename(ROOT, from.as_bytes(), ROOT, to.as_bytes(), true).await)
+    }
+
+    fn contents(&self) -> Bytes {
+        self.ws[2].read_all(self.ws[2].open(self.ino, Access::Read))
+    }
+}
+
+#[test]
+fn a_file_whose_writer_has_just_gone_gets_no_new_name_until_an_fsync_has_said_why() {
+    let job = Job::new(1);
+    job.write(4, job.handle);
+    job.fsync(4, job.handle).unwrap();
+    job.write(4, job.handle);
+    job.lose_writer();
+    let (ino, reader) = (job.ino, job.ws[2].open(job.ino, Access::Read));
+    let link = || job.ws[3].run(async move |fs| fs.link(ino, ROOT, b"linked").await.map(drop));
+    assert_eq!([job.rename("new", "scene"), job.rename("new", "free"), link()], [LOST; 3]);
+    assert_eq!([job.rename("new", "free"), link()], [LOST; 2]);
+    assert_eq!([job.fsync(2, reader), job.fsync(2, reader)], [LOST, Ok(())]);
+    assert_eq!([job.rename("new", "free"), link()], [Ok(()); 2]);
+    assert_eq!([job.rename("free", "scene"), job.rename("linked", "scene")], [LOST; 2]);
+    let touch = SetAttr { mtime: Some(Timestamp::default()), ..SetAttr::default() };
+    job.ws[2].run(async move |fs| fs.setattr(ino, touch).await).unwrap();
+    assert_eq!(job.rename("free", "scene"), Ok(()));
+}
+
+#[test]
+fn nor_the_name_of_a_version_that_has_been_removed_or_moved_aside() {
+    let clear: [fn(&Job); 2] = [
+        |job| job.ws[1].run(async |fs| fs.unlink(ROOT, b"scene").await).unwrap(),
+        |job| job.rename("scene", "scene.bak").unwrap(),
+    ];
+    for clear in clear {
+        let job = Job::new(16);
+        job.write(4, job.handle);
+        job.lose_writer();
+        clear(&job);
+        assert_eq!(job.rename("new", "scene"), LOST);
+        job.world.heal();
+        job.world.run_for(LEASE_ENDS);
+        assert_eq!((job.rename("new", "scene"), job.contents()), (Ok(()), "data".into()));
+    }
+}
+
+#[test]
+fn nor_does_one_that_takes_the_old_name_while_the_rename_waits_for_another_files_writer() {
+    let job = Job::new(18);
+    job.write(4, job.handle);
+    job.world.cut(&job.ws[1].computer, &job.ws[4].computer);
+    let fs = job.ws[1].node.client();
+    let renamed =
+        job.ws[1].computer.spawn(async move { fs.rename(ROOT, b"new", ROOT, b"scene", true).await });
+    job.world.run_for(Duration::from_millis(100));
+    job.ws[3].run(async |fs| {
+        fs.unlink(ROOT, b"new").await.unwrap();
+        let (_, handle) = fs.create(ROOT, b"new", new(Kind::File)).await.unwrap();
+        fs.write(handle, Place::End, "data".into()).await.unwrap();
+    });
+    job.world.heal();
+    job.world.isolate(&job.ws[3].computer);
+    job.world.run_for(2 * LEASE_ENDS);
+    assert_eq!(renamed.take(), Some(LOST));
+}
+
+#[test]
+fn a_file_whose_writer_has_dropped_writes_gets_no_new_name_until_an_fsync_has_said_why() {
+    let job = Job::new(1);
+    job.drop_writes();
+    let (ino, reader) = (job.ino, job.ws[2].open(job.ino, Access::Read));
+    let link = || job.ws[3].run(async move |fs| fs.link(ino, ROOT, b"linked").await.map(drop));
+    assert_eq!([job.rename("new", "scene"), job.rename("new", "free"), link()], [LOST; 3]);
+    assert_eq!([job.fsync(2, reader), job.fsync(2, reader)], [LOST, Ok(())]);
+    assert_eq!([job.rename("new", "scene"), link(), job.rename("new", "free")], [LOST, Ok(()), Ok(())]);
+}
+
+#[test]
+fn a_file_that_was_only_opened_is_not_held_back() {
+    let job = Job::new(13);
+    job.write(4, job.handle);
+    job.fsync(4, job.handle).unwrap();
+    job.only_open();
+    job.lose_writer();
+    assert!(job.rename("new", "scene").is_ok(), "it has been refused");
+}
+
+#[test]
+fn nor_is_one_whose_last_write_has_just_been_saved_unasked() {
+    let job = Job::new(19);
+    job.write(4, job.handle);
+    job.world.run_for(Duration::from_millis(1100));
+    job.lose_writer();
+    assert_eq!(job.fsync(2, job.ws[2].open(job.ino, Access::Read)), Ok(()));
+    assert_eq!((job.rename("new", "scene"), job.contents()), (Ok(()), "data".into()));
+}
+
+/// Whenever the writer goes, the file is held back if it lacks a line, and seldom otherwise.
+#[test]
+fn a_log_is_held_back_only_while_a_line_may_be_unsaved() {
+    let mut needless_refusals = 0;
+    for wait in (0..60).map(|step| Duration::from_millis(25) * step) {
+        let job = Job::new(20);
+        job.write(4, job.handle);
+        job.world.run_for(Duration::from_millis(1500));
+        job.write(4, job.handle);
+        job.world.run_for(wait);
+        job.lose_writer();
+        let (renamed, is_whole) = (job.rename("new", "scene"), job.contents() == "datadata");
+        assert!(is_whole || renamed == LOST, "after {wait:?}");
+        needless_refusals += usize::from(is_whole && renamed == LOST);
+    }
+    assert!(needless_refusals <= 1, "{needless_refusals} whole files were held back");
+}
+
+/// The other tests' handles are listed as they are opened.
+#[test]
+fn the_first_write_after_a_plain_open_leaves_a_mark_even_if_its_manager_fails_just_then() {
+    for delay in [0, 1, 2, 4].map(Duration::from_millis) {
+        let job @ Job { ino, handle, .. } = Job::new(24);
+        let manager = job.ws[0].node.view().map().shard(ino.shard()).unwrap().replicas[0];
+        let manager = job.ws.iter().find(|ws| ws.node.view().replica() == manager).unwrap();
+        let mut others = job.ws.iter().filter(|ws| ws.node.view().replica() != manager.node.view().replica());
+        let (writer, renamer) = (others.next().unwrap(), others.next().unwrap());
+        job.ws[4].run(async move |fs| fs.flush(handle, None).await.map(|()| fs.release(handle))).unwrap();
+        let (fs, handle) =
+            (writer.node.client(), writer.run(async move |fs| fs.open(ino, Access::Write).await));
+        let write = writer.computer.spawn(async move { fs.write(handle?, Place::End, "data".into()).await });
+        job.world.run_for(delay);
+        job.world.isolate(&manager.computer);
+        assert!(job.world.run_until(Duration::from_secs(5), || write.is_ready()));
+        assert_eq!(write.take(), Some(Ok(())));
+        job.world.heal();
+        job.world.isolate(&writer.computer);
+        assert_eq!(renamer.run(async |fs| fs.rename(ROOT, b"new", ROOT, b"scene", true).await), LOST);
+    }
+}
+
+/// It can be mapped through the new handle, and a store to it then makes no request.
+#[test]
+fn a_page_that_was_filled_for_a_reader_counts_as_unsaved_once_the_file_is_opened_for_writing() {
+    let job @ Job { handle, .. } = Job::new(21);
+    job.write(4, handle);
+    job.ws[4].run(async move |fs| fs.flush(handle, None).await.map(|()| fs.release(handle))).unwrap();
+    let reader = job.ws[4].open(job.ino, Access::Read);
+    job.ws[4].run(async move |fs| fs.fill_pages(reader, 0, 4096).await).unwrap();
+    job.only_open();
+    job.lose_writer();
+    assert_eq!(job.rename("new", "scene"), LOST);
+}
+
+/// No request says whether a page has been stored to.
+#[larkfs_bugs::open(B9, "it has been refused")]
+#[test]
+fn a_file_whose_mapping_was_only_read_is_not_held_back() {
+    let job @ Job { handle, .. } = Job::new(22);
+    job.write(4, handle);
+    job.fsync(4, handle).unwrap();
+    job.ws[4].run(async move |fs| fs.fill_pages(handle, 0, 4096).await).unwrap();
+    job.lose_writer();
+    assert!(job.rename("new", "scene").is_ok(), "it has been refused");
+}
+
+/// Its `rename` has no commit to make, with which the writer could leave the list.
+#[test]
+fn nor_is_one_that_its_writer_has_renamed_since_its_last_write() {
+    let job = Job::new(15);
+    job.write(4, job.handle);
+    job.fsync(4, job.handle).unwrap();
+    job.ws[4].open(job.ino, Access::Write);
+    job.ws[4].run(async |fs| fs.rename(ROOT, b"new", ROOT, b"done", true).await).unwrap();
+    job.lose_writer();
+    assert_eq!(job.rename("done", "scene"), Ok(()));
+}
+
+#[test]
+fn a_writer_that_goes_on_after_its_own_rename_still_leaves_a_mark() {
+    let ways: [fn(&Job); 3] = [
+        |job| {
+            job.ws[4].run(async |fs| fs.rename(ROOT, b"new", ROOT, b"done", true).await).unwrap();
+            job.write(4, job.handle);
+        },
+        |&Job { ref ws, handle, .. }| {
+            let fill = || ws[4].run(async move |fs| fs.fill_pages(handle, 0, 4096).await).unwrap();
+            fill();
+            // This has the pages dropped, so that the next store needs another fill.
+            ws[4].run(async |fs| fs.rename(ROOT, b"new", ROOT, b"done", true).await).unwrap();
+            fill();
+        },
+        |&Job { ref ws, handle, .. }| {
+            ws[4].run(async move |fs| {
+                let write = || fs.write(handle, Place::End, "more".into());
+                let (renamed, written) =
+                    futures::join!(fs.rename(ROOT, b"new", ROOT, b"done", true), write());
+                renamed.and(written).and(write().await).unwrap()
+            })
+        },
+    ];
+    for go_on in ways {
+        let job = Job::new(17);
+        job.write(4, job.handle);
+        job.fsync(4, job.handle).unwrap();
+        go_on(&job);
+        job.lose_writer();
+        assert_eq!(job.rename("done", "scene"), LOST);
+    }
+}
+
+#[test]
+fn a_file_that_was_synced_closed_or_at_rest_has_lost_nothing() {
+    let settle: [fn(&Job); 5] = [
+        |&Job { ref world, ref ws, handle, .. }| {
+            ws[4].run(async move |fs| {
+                fs.fill_pages(handle, 0, 4096).await.unwrap();
+                fs.flush(handle, None).await.map(|()| fs.release(handle)).unwrap()
+            });
+            world.run_for(Duration::from_millis(100));
+        },
+        |job| job.fsync(4, job.handle).unwrap(),
+        |&Job { ref ws, handle, .. }| ws[4].run(async move |fs| fs.flush(handle, None).await).unwrap(),
+        |job| job.world.run_for(Duration::from_secs(6)),
+        |job| {
+            job.world.run_for(Duration::from_secs(2));
+            job.fsync(4, job.handle).unwrap();
+        },
+    ];
+    for settle in settle {
+        let job = Job::new(2);
+        job.write(4, job.handle);
+        settle(&job);
+        job.lose_writer();
+        assert_eq!(job.fsync(2, job.ws[2].open(job.ino, Access::Read)), Ok(()));
+        assert_eq!((job.rename("new", "scene"), job.contents()), (Ok(()), "data".into()));
+    }
+}
+
+#[test]
+fn the_close_of_a_new_file_returns_only_once_a_crash_would_leave_no_mark() {
+    let job @ Job { handle, .. } = Job::new(9);
+    job.lose_writer();
+    let fs = job.ws[4].node.client();
+    let closed = job.ws[4].computer.spawn(async move { fs.flush(handle, None).await });
+    job.world.run_for(LEASE_ENDS);
+    assert_eq!(closed.take(), None);
+    job.world.heal();
+    job.world.run_for(LEASE_ENDS);
+    assert_eq!(closed.take(), Some(Ok(())));
+}
+
+#[test]
+fn an_fsync_does_not_wait_until_the_file_is_idle_if_another_use_begins_just_then() {
+    let job @ Job { handle, .. } = Job::new(14);
+    job.write(4, handle);
+    job.world.run_for(Duration::from_secs(2));
+    let fs = job.ws[4].node.client();
+    let both = async move { futures::join!(fs.fsync(handle), fs.await_listing(handle)) };
+    let both = job.ws[4].computer.spawn(both);
+    job.world.run_for(Duration::from_millis(200));
+    assert_eq!(both.take(), Some((Ok(()), Ok(()))));
+}
+
+#[test]
+fn a_healthy_writers_log_is_saved_as_it_is_rotated() {
+    let job = Job::new(3);
+    job.write(4, job.handle);
+    assert_eq!(job.rename("new", "scene"), Ok(()));
+    job.lose_writer();
+    assert_eq!(job.contents(), "data");
+}
+
+#[test]
+fn a_writer_that_returns_with_its_writes_leaves_no_mark() {
+    let job = Job::new(4);
+    job.write(4, job.handle);
+    job.lose_writer();
+    assert_eq!(job.rename("new", "scene"), LOST);
+    job.world.heal();
+    job.world.run_for(LEASE_ENDS);
+    assert_eq!((job.rename("new", "scene"), job.contents()), (Ok(()), "data".into()));
+}
+
+#[test]
+fn a_writer_beside_the_one_that_has_gone_neither_fails_nor_mends_the_file_but_a_later_one_mends_it() {
+    let job = Job::new(5);
+    let beside = job.ws[2].open(job.ino, Access::Write);
+    job.write(4, job.handle);
+    job.lose_writer();
+    job.world.run_for(LEASE_ENDS);
+    job.write(2, beside);
+    assert_eq!([job.fsync(2, beside), job.rename("new", "scene")], [Ok(()), LOST]);
+    let resumed = job.ws[3].open(job.ino, Access::Write);
+    assert_eq!(job.rename("new", "scene"), LOST);
+    job.write(3, resumed);
+    assert_eq!([job.fsync(3, resumed), job.rename("new", "scene")], [Ok(()); 2]);
+}
+
+#[test]
+fn a_database_can_sync_the_journal_that_a_crash_has_left() {
+    let job = Job::new(6);
+    let database = job.ws[2].open(job.ws[0].save(ROOT, "database", "rows".into()), Access::Write);
+    job.write(4, job.handle);
+    job.lose_writer();
+    job.world.run_for(LEASE_ENDS);
+    let journal = job.ws[2].open(job.ino, Access::Write);
+    job.ws[2].run(async move |fs| fs.by(7).lock(database, LOCK, true).await).unwrap();
+    let sync = |thread| job.ws[2].run(async move |fs| fs.by(thread).fsync(journal).await);
+    assert_eq!([sync(7), sync(8)], [Ok(()), LOST]);
+}
+
+#[test]
+fn a_mapping_counts_as_unsaved_for_as_long_as_it_has_pages() {
+    let job @ Job { handle, .. } = Job::new(7);
+    job.write(4, handle);
+    job.fsync(4, handle).unwrap();
+    job.ws[4].run(async move |fs| fs.fill_pages(handle, 0, 4096).await).unwrap();
+    job.fsync(4, handle).unwrap();
+    job.world.run_for(Duration::from_secs(20));
+    job.lose_writer();
+    assert_eq!(job.rename("new", "scene"), LOST);
+}
+
+/// Once a page has been filled, a program can store to it without a word to the node.
+#[test]
+fn nor_does_one_whose_first_page_was_filled_just_as_its_manager_lost_its_majority() {
+    let job @ Job { handle, .. } = Job::new(14);
+    job.write(4, handle);
+    job.fsync(4, handle).unwrap();
+    job.world.run_for(Duration::from_secs(6));
+    let manager = job.ws[0].node.view().map().shards[0].replicas[0].node;
+    let side = job.ws.iter().enumerate().filter(|(index, it)| *index == 4 || it.node.view().me() == manager);
+    job.world.partition(&Vec::from_iter(side.map(|(_, it)| it.computer.clone())));
+    let fs = job.ws[4].node.client();
+    let fill = job.ws[4].computer.spawn(async move { fs.fill_pages(handle, 0, 4096).await });
+    job.world.run_for(LEASE_ENDS);
+    let was_filled = matches!(fill.take(), Some(Ok(_)));
+    let other = job.ws[..4].iter().find(|it| it.node.view().me() != manager).unwrap();
+    let renamed = other.run(async |fs| fs.rename(ROOT, b"new", ROOT, b"scene", true).await);
+    assert!(!was_filled || renamed == LOST, "a page was filled, and the file has replaced another");
+}
+
+#[test]
+fn a_job_that_is_run_again_at_once_leaves_no_mark() {
+    for wait in (0..40).map(|tenths| Duration::from_millis(100) * tenths) {
+        let job = Job::new(10);
+        job.write(4, job.handle);
+        job.lose_writer();
+        job.world.run_for(wait);
+        let again = job.ws[2].open(job.ino, Access::Truncate);
+        job.write(2, again);
+        job.fsync(2, again).unwrap();
+        assert_eq!(job.rename("new", "scene"), Ok(()), "after {wait:?}");
+    }
+}
+
+#[test]
+fn a_file_can_be_replaced_whatever_has_become_of_its_writer() {
+    let job = Job::new(11);
+    job.write(4, job.handle);
+    job.lose_writer();
+    assert_eq!(job.rename("scene", "new"), Ok(()));
+}
+
+#[test]
+fn a_node_that_stops_cleanly_under_running_programs_leaves_no_mark() {
+    let last_calls: [fn(&Job); 2] =
+        [|job| job.write(4, job.handle), |job| _ = job.ws[4].open(job.ino, Access::Write)];
+    for last_call in last_calls {
+        let job = Job::new(12);
+        job.write(4, job.handle);
+        job.ws[4].run(async |fs| fs.flush_all().await).unwrap();
+        last_call(&job);
+        job.lose_writer();
+        assert_eq!(job.rename("new", "scene"), Ok(()));
+    }
+}
+
+/// Returns the results of two tries, and of one after the `remedy`. The file is at the bottom, and each directory on the
+/// way has `siblings` beside it.
+fn move_directory_above(
+    fault: fn(&Job),
+    remedy: fn(&Job, Ino),
+    depth: usize,
+    siblings: usize,
+) -> [Result<(), Error>; 3] {
+    let job @ Job { ino, .. } = Job::new(8);
+    let dir = (0..depth).fold(job.ws[0].mkdir(ROOT, "shot.new"), |dir, _| {
+        (0..siblings).for_each(|number| _ = job.ws[0].mkdir(dir, &format!("{number}")));
+        job.ws[0].mkdir(dir, "frames")
+    });
+    job.ws[4].run(async move |fs| fs.link(ino, dir, b"frame").await).unwrap();
+    fault(&job);
+    let [first, second] = [job.rename("shot.new", "shot"), job.rename("shot.new", "shot")];
+    assert_eq!(job.rename("new", "scene"), LOST);
+    remedy(&job, dir);
+    [first, second, job.rename("shot.new", "shot")]
+}
+
+const UNTIL_REMEDY: [Result<(), Error>; 3] = [LOST, LOST, Ok(())];
+
+fn sync(job: &Job, _: Ino) {
+    assert_eq!(job.fsync(2, job.ws[2].open(job.ino, Access::Read)), LOST);
+}
+
+#[test]
+fn a_directory_above_a_file_that_has_lost_writes_is_refused_until_an_fsync_has_said_why() {
+    assert_eq!([0, 3].map(|depth| move_directory_above(Job::drop_writes, sync, depth, 0)), [UNTIL_REMEDY; 2]);
+}
+
+#[test]
+fn so_is_a_tree_of_hundreds_of_directories() {
+    for (depth, siblings) in [(300, 0), (2, 1100)] {
+        assert_eq!(move_directory_above(Job::drop_writes, sync, depth, siblings), UNTIL_REMEDY);
+    }
+}
+
+/// Whoever waits for the directory's name takes it for the sign that its files are whole.
+#[test]
+fn so_is_a_directory_above_a_file_whose_writer_has_gone_unless_that_is_accepted_made_anew_or_removed() {
+    let die = |job: &Job| {
+        job.write(4, job.handle);
+        job.lose_writer();
+    };
+    let remedies: [fn(&Job, Ino); 4] = [
+        sync,
+        |&Job { ref ws, ino, .. }, _| {
+            let touch = SetAttr { mtime: Some(Timestamp::default()), ..SetAttr::default() };
+            ws[2].run(async move |fs| fs.setattr(ino, touch).await).unwrap();
+        },
+        |job, _| _ = job.ws[2].open(job.ino, Access::Truncate),
+        |job, dir| job.ws[2].run(async move |fs| fs.unlink(dir, b"frame").await).unwrap(),
+    ];
+    assert_eq!(remedies.map(|remedy| move_directory_above(die, remedy, 2, 0)), [UNTIL_REMEDY; 4]);
+}
+
+/// As Python's `shutil.move` does. Its reads are like those of anybody who looks into a dead job's output.
+#[larkfs_bugs::open(W19, "a part has been published")]
+#[test]
+fn nor_does_a_program_that_copies_when_its_rename_fails_publish_a_part() {
+    let job = Job::new(23);
+    job.write(4, job.handle);
+    job.fsync(4, job.handle).unwrap();
+    job.write(4, job.handle);
+    job.lose_writer();
+    assert_eq!(job.rename("new", "frame"), LOST);
+    let original = job.ws[1].open(job.ino, Access::Read);
+    let copied = job.ws[1].run(async move |fs| fs.read(original, 0, 100).await.map(|it| it.to_bytes()));
+    assert!(copied != Ok("data".into()), "a part has been published");
+}
+
+/// Node 4 keeps its buffer full, and its link takes over ten seconds to save that. Node 1 makes the `call` meanwhile.
+fn call_beside_a_steady_writer(call: impl AsyncFnOnce(Client, Ino, Handle) -> Result<(), Error> + 'static) {
+    let (world, ws) = cluster(24, 5);
+    let dir = ws[0].mkdir(ROOT, "shot");
+    let ino = ws[0].save(dir, "take", Bytes::new());
+    let (writing, reading) = (ws[4].open(ino, Access::Write), ws[1].open(ino, Access::Read));
+    ws[4].computer.set_link_rate(Some(100_000_000));
+    let (fs, accepted, data) = (ws[4].node.client(), Rc::new(Cell::new(0)), noise(0, MIB));
+    let end = accepted.clone();
+    ws[4].computer.spawn(async move {
+        while fs.write(writing, Place::At(end.get()), data.clone()).await.is_ok() {
+            end.update(|end| end + MIB as u64);
+        }
+    });
+    world.run_for(Duration::from_secs(1));
+    let (fs, earlier) = (ws[1].node.client(), accepted.get());
+    let outcome = ws[1].computer.spawn(async move { call(fs, dir, reading).await });
+    assert!(world.run_until(Duration::from_secs(30), || outcome.is_ready()), "the call does not end");
+    assert_eq!(outcome.take(), Some(Ok(())));
+    world.isolate(&ws[4].computer);
+    let saved = ws[2].run(async move |fs| fs.getattr(ino).await).unwrap().attr.size;
+    assert!(saved >= earlier && earlier >= 100 * MIB as u64, "{saved} of {earlier} bytes are saved");
+}
+
+#[test]
+fn an_fsync_beside_a_steady_writer_on_a_slow_link_ends_once_the_earlier_writes_are_saved() {
+    call_beside_a_steady_writer(async |fs, _, handle| fs.fsync(handle).await);
+}
+
+#[test]
+fn so_does_a_rename_of_that_writers_file() {
+    call_beside_a_steady_writer(async |fs, dir, _| fs.rename(dir, b"take", dir, b"old", true).await);
+}
+
+#[test]
+fn so_does_a_rename_of_the_directory_above_that_writers_file() {
+    call_beside_a_steady_writer(async |fs, _, _| fs.rename(ROOT, b"shot", ROOT, b"moved", true).await);
+}
