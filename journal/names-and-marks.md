@@ -62,7 +62,7 @@ My first guess was that a copy of no bytes had used that allowance up, but such 
 That is mended. It is the only explanation that I found, and a minute of kills with that seed did not show it again. A new scenario holds that a copy between saved files outlives a crash.
 
 ## An old parent as a pause ended
-Stress seed 16311002 found a directory in its old home, once, just as its node's pause ended on an overloaded host. Neither the model nor six real pauses showed it again. Reading found three ways, and all are closed, but none is known to be the cause.
+Stress seed 16311002 found a directory in its old home, once, just as its node's pause ended on an overloaded host. Neither the model, six aimed pauses nor 90 s of that stress with only pauses showed it again. Reading found three ways, and all are closed, but none is known to be the cause.
 
 | Way | Cure |
 |---|---|
@@ -160,3 +160,17 @@ A vnode is the inode number, which is never used again, so a handle needed only 
 
 `RENAME_EXCHANGE` and `RENAME_WHITEOUT` differ from a plain `rename` only in what they leave under the old name, so they are one field of that change. An exchange checks both directories for loops while it holds the tree once,
 and refuses if either file may lack writes. With those two, overlayfs accepted larkfs as its upper layer at the first try.
+
+## Counts for small files
+Nothing was changed for these. They are for each file of 0.5 to 3.5 kB, with a development build and five nodes on four cores of a busy host. The readers ran three times, and the others once.
+
+| Job | Kernel's requests | Questions | Changes | Seconds in all |
+|---|---|---|---|---|
+| Cold reads of 3,000 files in one directory, shuffled | 5.0 | 0.96 | | 2.0 to 2.3 |
+| The same in 250 directories | 6.4 | 0.26 | | 1.5 to 2.1 |
+| `cp -a` of 300 files in 30 directories | 11.8 | 1.25 | 3.5 | 3.1 |
+| `diff -r` of them on another machine | 11.9 | 0.21 | | 0.3 |
+| `rm -rf` of them | 4.2 | 0.15 | 1.1 | 1.1 |
+
+The aim is one question for 30 files. In one directory, only the listing's first page is fetched ahead. Fetching the rest after a hundredth of its names have been asked for should leave about one for 50.
+In small directories each costs three questions, and could not cost under one while each lies in another shard.
