@@ -114,7 +114,9 @@ Its code has been deleted. These entries still say much about Linux.
 - [new-mount-gate.md](new-mount-gate.md): What it must pass before it is the default, and each failure that is left, with its command.
 - [fixed-cases.md](fixed-cases.md): Which of the 386 cases that the old mount passed still pass, and why the others do not.
 - [tests-that-can-fail.md](tests-that-can-fail.md): Five planted bugs were missed on the new mount, and one open bug had gone unnoticed. What became of the cases marked `race`.
-- [switching.md](switching.md): The switch has been made and taken back. One revert makes it again, once the gate is passed.
+- [switching.md](switching.md): The switch has twice been made and taken back. One revert makes it again, once the gate is passed.
+- [new-mount-issues.md](new-mount-issues.md): Its known issues, a row for each.
+- [retired-cases.md](retired-cases.md): The cases that go at the switch, each with its reason.
 - [write-tokens.md](write-tokens.md): One machine writes a file at a time, and a late write is refused by the version on which it was made.
 - [holes-and-padding.md](holes-and-padding.md): A call goes on working on the pages after its answer. New holes stay hidden until then.
 - [sigbus.md](sigbus.md): No program learns of a size before its kernel has it, and a truncation gives way to calls that are under way.
@@ -167,4 +169,5 @@ Its code has been deleted. These entries still say much about Linux.
 - [open-bugs.md](open-bugs.md): Every open bug has a test that is expected to fail, and a line in the README. A busy host must not turn either into a false alarm.
 - [lost-verdict.md](lost-verdict.md): One failure of the checker went unrecorded. It was very probably a race that has been cured, and every failing history is now kept.
 - [renamed-tests.md](renamed-tests.md): The former names of tests that could be read only after their neighbours.
+- [changes-up-to-ea180212.md](changes-up-to-ea180212.md): The full changelog of that commit.
 - [lab.md](lab.md): A router namespace gives 1,000 nodes capped links on one host, and the benchmark reports even if a mount hangs.

@@ -163,3 +163,18 @@ speed (480 GB/s), the uplinks would be full long before any node.
 2. A seat needs three quarters of a core, under its node's one lock. Renewals would have to be gathered by deputies, one to a rack.
 3. A cold start has every node fetch a map of about 2.5 MB from five seats: 25 GB. Nodes would have to fetch it from each other.
 4. The managers of the top directories have everybody on their rolls, and would pass the bound of 2,048 connections.
+
+## Both mounts at 600 nodes on one host
+The question was whether the new mount's keeper and errands make a large cluster worse. They do not. Neither mount is near the targets, which are a save p99 under 1 s and no call over 5 s among 1,000 nodes.
+These are runs of `scripts/scale --nodes 600 --seconds 20 idle peak` in turn, on a virtual machine of 32 cores. The old mount ran at 849d8bcc, and the new at b9e39ecd.
+
+| Run | Mount | Save p50, p99 | MB/s | Longest call | Lapses | The machine waited for its cores |
+|---|---|---|---|---|---|---|
+| 1 | Old | No result in 200 s | | | | 697 s |
+| 1 | New | 0.59, 26.4 s | 219 | 28.4 s | 15,018 | 270 s |
+| 2 | Old | 1.02, 6.9 s | 267 | 13.7 s | 0 | 108 s |
+| 2 | New | 0.51, 4.8 s | 707 | 6.8 s | 0 | 50 s |
+| 3 | Old | 0.50, 5.5 s | 701 | 11.0 s | 0 | 8 s |
+| 3 | New | 0.41, 4.5 s | 799 | 8.0 s | 0 | 7 s |
+
+Only the last pair had a quiet host. An idle node has 24 threads and 14 MB with the new mount, and 17 and 9 MB with the old.
