@@ -35,3 +35,7 @@ $studio up ... && $studio --victim V --run one check              # on V
 ## What they do not show
 The parts' raw records were lost when the machines were given up, along with most figures of runs 2 and 3. `journal/earlier-figures/studio.jsonl` has what had been printed, and each machine's load.
 The runs also came before the work on small writes and on processor time. They have to be repeated.
+
+## Again, with release 0.2
+**The question:** does the release still carry the main job? Those runs are over a thousand commits old, and a snapshot is now taken each minute.
+[600 nodes on one host](scale.md#both-mounts-at-600-nodes-on-one-host) gave a save p99 of 5 s, but there twenty nodes share each core, so that cannot say whether the tail has grown. Only the same 200 machines can.

@@ -34,7 +34,7 @@ log of each shard, also from what was set aside. Every node sets its metadata as
 A file that was moved between two shards, after the copy of one and before that of the other, had both names or neither. With both, removing one destroyed the file. Nothing ever compared shards.
 
 The map now says when names are in doubt: after a founding, after a write-off, and when a chair is elected that has had no lease since it started. The last covers snapshots, which no start can tell from a power cut.
-The root's manager then compares all names with all inodes (`operator/src/names`), and no orphan is deleted until it has finished. [The guide](../../docs/recovery.md#names-after-a-restore) has what it does in each case.
+The root's manager then compares all names with all inodes (`operator/src/names`), and no orphan is deleted until it has finished. [The guide](../../docs/recovery-details.md#names-after-a-restore) has what it does in each case.
 
 | Option | |
 |---|---|
