@@ -1306,7 +1306,7 @@ Whoever gave these verdicts wrote none of the changes, and read each diff.
 | The simulator's `fill_percent` | It counted a draining node's disk as room, although that takes no new data and `df` leaves it out. `sim --retire --seed 510083136` so called three full disks 87% full. It now sums the reports as the council does. | **Looser** while a node drains, and sound: the promise is about what `df` shows. |
 | `lab/sim/sweep` | A tenth of its seeds had no option, and now have `--snapshots` or `--kernel`, which it had left out. | Stricter. |
 | The simulator's operator after three empty disks | It asked every shard twice a second for ever. It now stops where `accept-loss` does, and begins again if the cluster has unreadable files. The limit and the health that is required are the same | Sound. It now does less than before to help the cluster |
-| The simulator's operator after a disaster | It now also gives up the later node of a machine that is up as an earlier one, as it already did where it founded the council anew. Status had named that node in `sim --disaster --retire --seed 510098178`. | Not yet judged. |
+| The simulator's operator after a disaster | It now also gives up the later node of a machine that is up as an earlier one, as it already did where it founded the council anew. Status had named that node in `sim --disaster --retire --seed 510098178`. | Sound. It does what status and the guide say, and every file is judged as before. |
 | `failed_write_at_a_stop.py` | It has a second case, in which Linux splits every write, and is now `fixed`. | Stricter. |
 
 ### Copies after a kill, and writes before an absence
@@ -1325,8 +1325,6 @@ Whoever gave these verdicts wrote none of the changes, and read each diff.
 | The drill `upgrade`, and `mixed-versions` | Nodes change their program by `larkfs restart`, and are no longer excused a crash for it. Blender goes on through its own machine's turn. Going back after the level has risen must be refused. | Stricter. |
 | `packaging/test` | `dpkg` gets `--force-confold`, as the guide advises. It has two new checks, and others for an upgrade from 0.1. | Sound, judged from this row. |
 
-| The drill `upgrade`, and `mixed-versions` | Nodes change their program by `larkfs restart`, and are no longer excused a crash for it. Blender goes on through its own machine's turn. Going back after the level has risen must be refused. | Not yet judged |
-| `packaging/test` | `dpkg` gets `--force-confold`, as the guide advises. It has two new checks, and others for an upgrade from 0.1. | Not yet judged |
 
 ### Tests that could not fail
 [tests-that-can-fail.md](tests-that-can-fail.md) has the evidence.
@@ -1345,3 +1343,7 @@ Whoever gave these verdicts wrote none of the changes, and read each diff.
 |---|---|---|
 | `lab/kernel` | `O_TRUNC` names no handle, and on the recent kernel a direct write drops its pages again after its answer, both as Linux does. | Not yet judged. |
 | `scripts/on-kernel` | The guest has one core in place of four, and its clock counts instructions. The scenarios are the same. | Not yet judged. |
+| `unlock_after_saved_stores.py`, `beside_a_lost_lock.py` | The holder and the others are different users (change 3). The first is now `fixed`. | Sound, under change 3. With one user, the error stays. |
+| `threads_for_many_dirty_files`, `hold_limits.py starved_guard`, `forgotten_by_a_new_run` | The first two look at the keeper. The third no longer waits 20 s for a file that only the old mount made. | Stricter, judged from this row. |
+| `starved_reader.py faulting guard_is_killed` | Deleted, with the functions that no case ran. | Accepted: it tested deleted machinery. Nothing tests a kill during the new loan. |
+| The planted bugs `dsync-ignored`, `unlock-before-saving`, `exit-does-not-wait` and `refused-writes-stay` | The first three name other tests on real mounts. The last has another patch. | Sound, judged from this row. The drills alone miss two of them. |

@@ -219,6 +219,9 @@ class Round:
         self.is_over[0], end = True, time.monotonic() + WAIT_SECONDS_MAX
         for name, program in programs.items():
             program.join(max(0, end - time.monotonic()))
+            if program.is_alive():
+                with open(f"/proc/{program.pid}/stack") as stack:
+                    print(f"{name} waits in", *(line.split()[-1].partition("+")[0] for line in stack))
             if program.exitcode != 0:
                 self.report("any: program", f"{'hung' if program.is_alive() else 'crashed'}: {name}, {program.pid}")
         print(f"seed {self.seed}: {sum(self.looks)} looks, and changes:", {it.name: it.saved for it in self.subjects})
