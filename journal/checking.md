@@ -1331,6 +1331,10 @@ Whoever gave these verdicts wrote none of the changes, and read each diff.
 
 | Test | Change | Verdict |
 |---|---|---|
+| `unlock_after_saved_stores.py`, `beside_a_lost_lock.py` | The holder and the others are different users (change 3). The first is now `fixed`. | Sound, under change 3. With one user, the error stays. |
+| `threads_for_many_dirty_files`, `hold_limits.py starved_guard`, `forgotten_by_a_new_run` | The first two look at the keeper. The third no longer waits 20 s for a file that only the old mount made. | Stricter, judged from this row. |
+| `starved_reader.py faulting guard_is_killed` | Deleted, with the functions that no case ran. | Accepted: it tested deleted machinery. Nothing tests a kill during the new loan. |
+| The planted bugs `dsync-ignored`, `unlock-before-saving`, `exit-does-not-wait` and `refused-writes-stay` | The first three name other tests on real mounts. The last has another patch. | Sound, judged from this row. The drills alone miss two of them. |
 
 ### The model's truncations, and the emulated clock
 [sigbus.md](sigbus.md) has the evidence.
@@ -1339,7 +1343,5 @@ Whoever gave these verdicts wrote none of the changes, and read each diff.
 |---|---|---|
 | `lab/kernel` | `O_TRUNC` names no handle, and on the recent kernel a direct write drops its pages again after its answer, both as Linux does. | Sound, judged from this row. |
 | `scripts/on-kernel` | The guest has one core in place of four, and its clock counts instructions. The scenarios are the same. | Accepted. It found a bug, but no longer tries races between cores on those kernels. |
-| `unlock_after_saved_stores.py`, `beside_a_lost_lock.py` | The holder and the others are different users (change 3). The first is now `fixed`. | Sound, under change 3. With one user, the error stays. |
-| `threads_for_many_dirty_files`, `hold_limits.py starved_guard`, `forgotten_by_a_new_run` | The first two look at the keeper. The third no longer waits 20 s for a file that only the old mount made. | Stricter, judged from this row. |
-| `starved_reader.py faulting guard_is_killed` | Deleted, with the functions that no case ran. | Accepted: it tested deleted machinery. Nothing tests a kill during the new loan. |
-| The planted bugs `dsync-ignored`, `unlock-before-saving`, `exit-does-not-wait` and `refused-writes-stay` | The first three name other tests on real mounts. The last has another patch. | Sound, judged from this row. The drills alone miss two of them. |
+| `old_ends.py` | Two scenarios that were marked W52 are merged into unmarked ones. | Stricter. It accepts a look of any length, so it says nothing of `SIGBUS` or short reads. |
+| The return of the old mount (205dfdbf) | Its cases and its branches of the tests are back. | Only the list of cases was judged. It has every line of 849d8bcc, with the same marks. |
