@@ -75,7 +75,7 @@ impl Vfs {
                 cleared.inspect(|&at| pages.padding.note_fill(at..at.next_multiple_of(PAGE_BYTES)));
                 // Whoever is in the way is waiting for this very page. The kernel asks again if it was only reading ahead.
                 if would_be_cleared
-                    || pages.writing.strays.would_meet(&asked)
+                    || pages.writing.strays.would_meet(&asked) && !self.has_caught_up(&pages)
                     || ends_early && (unsettled_tries == UNSETTLED_TRIES_MAX || is_in_the_way())
                 {
                     self.host.meters().add("mount_fills_refused", 1);

@@ -41,9 +41,7 @@ impl Vfs {
             {
                 pages.deadlock_time.update(|time| time + STUCK_AFTER);
             }
-            if pages.deadlock_time.get() >= DEADLOCK_TIME_MAX
-                || is_short && pages.writing.strays.hold_size.get()
-            {
+            if pages.deadlock_time.get() >= DEADLOCK_TIME_MAX || is_short && self.is_size_held(&pages) {
                 if is_short {
                     self.bar(&pages).await;
                 }

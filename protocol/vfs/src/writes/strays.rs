@@ -38,8 +38,8 @@ pub(crate) struct Strays {
     pub may_not_ask: Cell<bool>,
     /// A call that may be waiting for the page of this old end would put strays there, in sight of mappings.
     awaited_end: Cell<Option<u64>>,
-    /// The size has stayed for a call that may be waiting for another machine's save. That save must not wait for the size.
-    pub hold_size: Cell<bool>,
+    /// The size has stayed for a call that may be waiting for another machine's save.
+    hold_size: Cell<bool>,
 }
 
 impl Strays {
@@ -75,10 +75,10 @@ impl Vfs {
             // Whoever has the inode's lock may be an appender that waits for this fill, which then goes first if it can.
             let awaits_fill = pages.is_filling(&(old_end..old_end + 1));
             if self.host.now() - began >= if awaits_fill { STUCK_AFTER } else { PATIENCE } {
-                strays.hold_size.set(awaits_fill && (strays.are_likely.get() || !self.has_caught_up(pages)));
-                if strays.hold_size.get() || awaits_fill && self.client.holds_map(vnode.ino()) {
-                    let is_suspect = strays.are_likely.get() || strays.may_not_ask.get();
-                    strays.awaited_end.set((is_suspect && !self.has_caught_up(pages)).then_some(old_end));
+                let (is_behind, are_likely) = (!self.has_caught_up(pages), strays.are_likely.get());
+                if awaits_fill && (are_likely || is_behind && strays.may_not_ask.get()) {
+                    strays.hold_size.set(true);
+                    strays.awaited_end.set(is_behind.then_some(old_end));
                     return None;
                 }
                 tracing::debug!(?vnode, awaits_fill, "the size rises with no pause");
@@ -124,6 +124,13 @@ impl Vfs {
         if pages.writing.strays.may_not_ask.get() && self.is_watched(pages) {
             self.show_times(pages.vnode());
         }
+    }
+
+    /// If so, another machine's save must not wait for the size.
+    pub(crate) fn is_size_held(&self, pages: &FilePages) -> bool {
+        let (strays, end) = (&pages.writing.strays, *self.kernel_sizes(pages.vnode()).start());
+        let is_suspect = strays.are_likely.get() || !self.has_caught_up(pages);
+        strays.are_coming() || strays.hold_size.get() && is_suspect && pages.is_filling(&(end..end + 1))
     }
 
     fn is_watched(&self, pages: &FilePages) -> bool {
