@@ -85,6 +85,7 @@ Read these first.
 - [busy-reads.md](busy-reads.md): A long read of a changing file never ended. The manager now sends corrections, and the read still sees one version.
 - [client-tokens.md](client-tokens.md): A client ignores a grant that its recall has overtaken, and makes the kernel forget before it gives a token back.
 - [writes.md](writes.md): The new mount sweeps pages after a change, compares stores with the client's bytes, and gives a split append the Write token. Small writes are slower than before.
+- [strays.md](strays.md): Linux changes pages by its own size before it sends a cached write. That gave foreign bytes and zeroes at an old end, and once saved zeroes.
 - [old-sizes.md](old-sizes.md): A write that aims at an end which is no longer true is placed by its system call, or refused. Two cures for an append's position in a lapse were worse than the bug.
 - [waiting-writes.md](waiting-writes.md): Writes beyond their user's share of memory wait on a local disk. The node is a third as large, and refuses none.
 - [databases-and-lost-locks.md](databases-and-lost-locks.md): A lock that was lost on one file hung LMDB on another. A database's shared memory now relies on its own lock alone.

@@ -22,7 +22,7 @@ This is to replace [the manual's page](../docs/known-issues.md) at the switch. I
 | W4 | A node and its keeper are frozen together, or both are killed outside the package's service. | Mappings and `sendfile` give old bytes. | Rare. | Use the package, and freeze or kill only its service. | Scripts |
 | L14 | A node is frozen just after it has read a truncation of a file with unsaved stores. | That file's mappings and `sendfile` can give old bytes until the node is back. | Very rare. | Use `read` on files that are mapped for writing. | Scripts |
 | W2 | Two machines have unsaved stores in one page, and one of them unmaps, exits or truncates. | `sendfile` on the other can give old bytes for a moment. So can a mapping, if over 32 pages have stores. | Rare. | Call `msync` first. | Scripts |
-| W52 | A program appends through the page cache while another machine lengthens the file, or has done so while this node was away. That is by `RWF_APPEND`, by an `O_APPEND` that `fcntl` has added, or with `O_RDWR` before Linux 6.6. | For a moment, a mapping on its machine can show the appended bytes in the page of the old end. `read` and `sendfile` can too, if the appender is held up just then. The file itself is right. | Rare. | Open logs with `O_WRONLY` and `O_APPEND`. | `old_ends.py` |
+| W52 | A program appends through the page cache, or writes past the end, while another machine lengthens the file or has done so while this node was away. Such appends are by `RWF_APPEND`, by an `O_APPEND` that `fcntl` has added, or with `O_RDWR` before Linux 6.6. The call must also be held up inside Linux, be the first append after `fcntl`, or span a restart of its node. | For a moment, readers on its machine see the appended bytes, or zeroes, at the old end. The file itself is right. Otherwise they may get `SIGBUS` or `EINTR` there. [strays.md](strays.md) has more. | Rare. | Open logs with `O_WRONLY` and `O_APPEND`. | `old_ends.py` |
 | W37 | Another machine's save overtakes an append that Linux may split, such as a long or an asynchronous one. | For a moment after it has returned, `sendfile` and `copy_file_range` on its machine can end before it. The copy is a true prefix. | Rare. | Use `read`. | Scripts |
 | W25 | A program truncates a file in the middle of a page that `sendfile` or `splice` has left in a pipe or socket. | The bytes that were cut off arrive as zeroes, as on a local disk. | Rare. | Use `read` on such files. | Scripts |
 | W15 | A growing file's last page is mapped or in a pipe, and a thread that has never opened or read the file loses its core for 100 ms within a few instructions. | `sendfile` or `read` gives zeroes at the old end. | Very rare. | Let the sender open the file itself. | Scripts |

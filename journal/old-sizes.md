@@ -89,6 +89,16 @@ Either would turn a position that a logger never reads into lost lines. Neither 
 **Wrong guess: that a program which takes a lock is safe.** Only such a program can use a position on a shared file, since another machine's append makes it wrong even with no fault.
 But its lock came back sooner than its size. Of 100 threads that took a lock and appended during a pause, 84 had a wrong position in one run, and 5 in the next. That is the part which real programs meet, and it is cured.
 
+**Refusing only the appends of programs that sync** would cover the three cases that the old mount passes, and spare most loggers. It was not built. Those programs' positions are wrong with no fault too, unless they lock, and the cases demand the whole count from one call.
+
+## Two cures after the first gate
+| Fault | Cure | Case that fails without it |
+|---|---|---|
+| A split append with `O_DSYNC` gave `ENOSPC` from its `FSYNC`, and landed once there was room. Its program wrote the record again, so it was there twice. | Its pieces have a batch of their own, which a failed `FSYNC` takes back. Another write or `fsync` of the file between the two still leaves it. | `failed_append.py cached` |
+| An append was overtaken by another machine's save, and left the kernel's size short of its own bytes (W37). | The size is raised before the answer. If the append may have a further piece, that is done in the background. | `copy_after_an_overtaken_append.py` |
+
+**Wrong guess: that the first would show through `RWF_APPEND`.** That record was there twice as well, but only because the script had taken a short count for a refusal.
+
 ## What is left
 - **W3,** for an append with no lock that is begun while its node is away, if another machine has resized the file. The next append's position is right.
 - **W18,** for each machine's first collision after a second's rest or an `fsync`. And **L8,** as above.
