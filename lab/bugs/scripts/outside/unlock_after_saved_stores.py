@@ -1,9 +1,10 @@
 """A holder's stores to a mapping wait for room on a full cluster, and are saved in the end. Meanwhile another program opens that file
-for writing and closes it. `alone` has no such program.
+for writing and closes it. `alone` has no such program. Another user fills the cluster, since a user's own lost writes fail an unlock.
 
 Exits 1 if the holder's unlock fails although its byte has been saved.
 """
 from kernel_cases import *
+from users import HOLDER, STRANGER, become
 
 
 def error_of(call, *arguments):
@@ -20,6 +21,7 @@ def shape(name, has_visitor):
             assert cluster.wait(lambda: shared[0] >= step, 60)
 
         def holder():
+            become(HOLDER)
             fcntl.lockf(lock := os.open(a + "lock", os.O_RDWR), fcntl.LOCK_EX)
             mapping = Map(descriptor := os.open(a, os.O_RDWR), PAGE)
             mapping.load(0, 1)
@@ -30,6 +32,7 @@ def shape(name, has_visitor):
             shared[1] = error_of(fcntl.lockf, lock, fcntl.LOCK_UN)
 
         def fill():
+            become(STRANGER)
             filler = os.open(a + "filler", os.O_WRONLY)
             error_of(lambda: [(os.write(filler, os.urandom(4 * MIB)), os.fsync(filler)) for _ in range(200)])
 

@@ -1,9 +1,10 @@
 """No fault. A program reads a file into memory that Linux cannot pin, and writes it from there. The ring of a performance counter and a
 secret area stand in for the memory of a graphics card. The same calls are made on a local disk, and with ordinary memory.
 
+With `appending`, the file is opened as a log is, and is only written.
 Exits 1 if a call has failed only on larkfs, 0 if not, and 2 if this kernel offers no such memory.
 """
-import contextlib, ctypes, mmap, os, platform, struct
+import contextlib, ctypes, mmap, os, platform, struct, sys
 from pathlib import Path
 from common import judge, say
 
@@ -26,9 +27,10 @@ def buffers():
 
 def failures(directory, memory):
     Path(directory, "texture").write_bytes(b"x" * 100)
-    file, failed = os.open(f"{directory}/texture", os.O_RDWR), set()
+    flags, calls = (os.O_WRONLY | os.O_APPEND, [os.pwritev]) if "appending" in sys.argv else (os.O_RDWR, [os.preadv, os.pwritev])
+    file, failed = os.open(f"{directory}/texture", flags), set()
     for name, buffer in memory.items():
-        for call in (os.preadv, os.pwritev):
+        for call in calls:
             try:
                 call(file, [memoryview(buffer)[3000:3100]], 0)
             except OSError as error:
