@@ -3,7 +3,7 @@
 [The gate](new-mount-gate.md) asks that each case which was `fixed` at ea180212 pass on the new mount, fall under its contract, or have tested only deleted machinery.
 **326 pass, 28 fall under the contract, 29 tested deleted machinery, and 3 are left.**
 
-A script joined `git show ea180212:lab/bugs/cases` with the present list, by each case's command. A case counts as passing if it is still marked `fixed`, so that `make test` fails without it.
+A script joined `git show ea180212:lab/bugs/cases` with the present list, by each case's command. A case counts as passing if it is still marked `fixed`, so that `make test-new-mount` fails without it.
 All that were so marked passed in a whole run at 8d8d78bb. Those that have been cured since were run with their cures.
 Replacements without a file's name are scenarios of `lab/posix/scenarios/contract.py`.
 

@@ -5,7 +5,7 @@ This is to replace [the manual's page](../docs/known-issues.md) at the switch. I
 ## Saved data can be lost
 | Id | Trigger | Harm | Likelihood | Remedy | Test |
 |---|---|---|---|---|---|
-| L13 | Direct input goes into a shared mapping of a larkfs file, and those pages are dropped during the call. That is input by `O_DIRECT`, by `process_vm_writev`, or by a `read` of a file that another machine is writing. | The input is lost. `msync`, `fsync` or `close` gives `EIO` if another machine's write caused the drop, but not after a lapse or a resize. | Rare. It takes a second user of the mapped file, or a pause. | Read into ordinary memory. | Scripts |
+| L13 | Direct input goes into a shared mapping of a larkfs file, and those pages are dropped during the call. That is input by `O_DIRECT`, by `process_vm_writev`, or by a `read` of a file that another machine is writing. | The input is lost. `msync`, `fsync` or `close` gives `EIO` if another machine's write caused the drop, but not after a lapse or a resize. | Rare. It takes a second user of the mapped file, or a pause. | Read into ordinary memory. | No test shows it. |
 | L33 | A program stores into a hole before the call that makes it has returned. That call comes through io_uring or from a 32-bit program; or the stored byte equals the old one. | The store is lost, although `msync` succeeds. | Very rare. It is a race within one program. | Wait for the call to return. | Scripts |
 | L41 | A program that has closed a mapped file's descriptor exits while a monitor reads its `maps` or `smaps_rollup` in `/proc`. | It ends with status 0 before its stores are saved. A crash in that moment loses them. | Rare. | Call `msync` or `munmap` before exiting. | Scripts |
 | L12 | Such a program exits on Linux before 6.16, or while its node is away and a truncation of the file is waiting. | It ends before its stores are saved. They are lost if the node then dies, and the file then replaces no other. A machine that had looked at the file before the stores can read the old bytes meanwhile. | The early end is usual on those kernels. The loss takes a crash within about a second. | Call `msync` before exiting. | No test shows it. |
@@ -23,7 +23,7 @@ This is to replace [the manual's page](../docs/known-issues.md) at the switch. I
 | L14 | A node is frozen just after it has read a truncation of a file with unsaved stores. | That file's mappings and `sendfile` can give old bytes until the node is back. | Very rare. | Use `read` on files that are mapped for writing. | Scripts |
 | W2 | Two machines have unsaved stores in one page, and one of them unmaps, exits or truncates. | `sendfile` on the other can give old bytes for a moment. So can a mapping, if over 32 pages have stores. | Rare. | Call `msync` first. | Scripts |
 | W52 | A program appends through the page cache, or writes past the end, while another machine lengthens the file or has done so while this node was away. Such appends are by `RWF_APPEND`, by an `O_APPEND` that `fcntl` has added, or with `O_RDWR` before Linux 6.6. The call must also be held up inside Linux, be the first append after `fcntl`, or span a restart of its node. | For a moment, readers on its machine see the appended bytes, or zeroes, at the old end. The file itself is right. Otherwise they may get `SIGBUS` or `EINTR` there. [strays.md](strays.md) has more. | Rare. | Open logs with `O_WRONLY` and `O_APPEND`. | `old_ends.py` |
-| W37 | Another machine's save overtakes an append that Linux may split, such as a long or an asynchronous one. | For a moment after it has returned, `sendfile` and `copy_file_range` on its machine can end before it. The copy is a true prefix. | Rare. | Use `read`. | Scripts |
+| W37 | Another machine's save overtakes an append that Linux may split, such as a long or an asynchronous one. | For a moment after it has returned, `sendfile` and `copy_file_range` on its machine can end before it. The copy is a true prefix. | Rare. | Use `read`. | No test shows it. |
 | W25 | A program truncates a file in the middle of a page that `sendfile` or `splice` has left in a pipe or socket. | The bytes that were cut off arrive as zeroes, as on a local disk. | Rare. | Use `read` on such files. | Scripts |
 | W15 | A growing file's last page is mapped or in a pipe, and a thread that has never opened or read the file loses its core for 100 ms within a few instructions. | `sendfile` or `read` gives zeroes at the old end. | Very rare. | Let the sender open the file itself. | Scripts |
 | W13 | Another machine moves a directory that programs here work in. At that moment a program here looks up its old name, removes a directory beside it, or moves one through io_uring or during a fault. | `getcwd` gives `ENOENT` or the old path for some milliseconds. | Rare. | Use relative paths. | Scripts |
@@ -45,7 +45,7 @@ This is to replace [the manual's page](../docs/known-issues.md) at the switch. I
 | W22 | An `flock` goes with a `close` on a machine that is silent or very busy. | A call that does not wait for locks is refused for a moment more. | Rare. | Unlock before closing. | Scripts |
 | W10 | With no lock, a program extends, zeroes or truncates a file just as another machine truncates it, while the first machine also reads it. | A load near the end can give `SIGBUS`. `sendfile` and `FALLOC_FL_ZERO_RANGE` can give `EINTR`, and `read` a short count. | Rare. | Lock the file around both. | Scripts |
 | S8 | One user has over 384 MiB of writes waiting on a machine whose `/var/tmp` is full, hung or far too slow. | A further write of over 16 KiB gives `ENOMEM` or a short count, where it should wait. | Very rare. It takes hundreds of threads. | Keep room in `/var/tmp`. | Scripts |
-| W20 | Another machine moves a directory below one that used to be inside it, during a slow `rename` here. | A walk of that path can give `ESTALE`. | Very rare. | Repeat the call. | Scripts |
+| W20 | Another machine moves a directory below one that used to be inside it, during a slow `rename` here. | A walk of that path can give `ESTALE`. | Very rare. | Repeat the call. | No test shows it. |
 | W48 | A privileged program changes names through io_uring, while another machine changes the directory's rights every few milliseconds. | The change can give `ESTALE`. | Very rare. | Use the plain system calls. | No test shows it. |
 | B17 | A call's buffer is memory that Linux cannot pin, as that of `memfd_secret` is, and the file has `O_APPEND` or is being written elsewhere. | It gives `EFAULT`. | Very rare. | Copy through ordinary memory. | Scripts |
 | B3 | A machine dies on a cluster that was under 40% full, and that is then filled within ten minutes. | Deleted files keep their room, so that saves get `ENOSPC`. | Rare. | Wait ten minutes. | `churn.rs` |

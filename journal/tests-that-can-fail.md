@@ -16,7 +16,25 @@ A build for each would have taken hours. So 34 of those in the client, the mount
 | `unlock-before-saving`, in a drill | Probably the next holder's read recalls the Write token, which saves the file anyway. The simulator and the client's tests did catch it. | `an_unlock_saves_stores_to_other_files` |
 
 ## Cases that showed something else
-- **L30 had gone, and its case still failed.** Its control, which nobody ran, failed too. The program that filled the cluster lost writes, and was the holder's own user, so the unlock's `EIO` was right. With two users it passes.
+- **L30 had gone, and its case still failed.** Its control, which nobody ran, failed too. The program that filled the cluster lost writes, and was the holder's own user, so the unlock's `EIO` was right. With two users it passes, and still fails on the old mount. The form with one user also passed once, in five runs, which was not traced.
 - **The cases of L26 and W21** also had one user, for whom the contract demands those errors. They now have two.
 - **Two cases took the node's child for the guard.** That child now runs errands, and the keeper is no child. `threads_for_many_dirty_files` and `hold_limits.py starved_guard` now look at the keeper.
 - **`starved_reader.py guard_is_killed` could not fail,** and is deleted. It waited for a loan of niceness, and the new mount lends real-time priority for 200 µs instead. No test kills a node within that time.
+
+## The cases marked `race`
+Thirty ran on the new mount, two at once. Two runs of each had only two cores. Their new marks are in `lab/bugs/on-new-mount`.
+
+| Outcome | Cases | Mark |
+|---|---|---|
+| Showed its bug in at least five runs of five | 8 | `open` |
+| Did not show it in at least eight runs | 14, with L30's | `fixed` |
+| Did not show it either, but nothing has closed the race | `unrelated_sender`, `write_from_a_mapping`, `stores_saved_by_munmap`, `punch_beside_readers by_madvise`, `hold_limits starved_guard` | Still `race`. They have not been forced. |
+| Showed it in five runs, and then not in three tries on a later commit | `exit_while_looked_at` | Still `race` |
+| Cured meanwhile | `failed_write_at_a_stop`, `stores_into_new_holes by_madvise` | `fixed` |
+
+A `fixed` mark speaks only for its script. The narrower triggers that are left of L13, W20 and W37 now have no test. B17's has a new one, `appending`.
+The cases of L18 and B6, and the Rust tests that are marked `race`, were not looked at.
+
+## Since the old mount has stayed
+Most of this was done while the old mount was deleted. The planted bugs now patch the old client again. Their forms for the new one are in `lab/sim/planted` at f59829ef.
+That commit also has the scripts without their dead parts, and with the changes above to `beside_a_lost_lock.py`, `held_copies.py`, `hold_limits.py` and `starved_reader.py`. Take them from there at the switch.

@@ -110,4 +110,5 @@ Reads of a busy file are still direct, and so still have the bug.
 | `syncfs` saves only where Linux offers `FUSE_HAS_SYNCFS`. The 7.3 that was tested does not, so that path has not run. | A `fuseblk` mount gets the request from 6.18, but needs a block device and changes the mount's type. Keeping a hidden page dirty would work only from 6.16. It would also keep the mount busy. Older kernels wait only for a dirty inode, and the one way to that in 6.12's source is to lower the size in the middle of a direct write, which could report no error. |
 | An append that is begun while its node is away, with no lock, leaves the position at the kernel's old size (W3). | Linux sets it before it asks. [old-sizes.md](old-sizes.md) has what was tried. |
 | A killed program waits behind a live one's call on a node that is away (H12). | It waits for the inode's lock, where no request is sent, and `fsync` has that lock until it is answered. The old mount found such programs in `/proc`, failed the live call, and repeated it by tracing. Without that, the live program would get the error. |
+| A writer got `EIO` just after its node's restart, once (stress, seed 16113012). | Not traced. Its file was probably the one that was fenced 69 ms after the node began to serve, which is later than a restart's own fence. It was not fenced again. 85 restarts under appends through old and new descriptors did not repeat it. |
 | Databases are still known by their locks, and LMDB's waiters can sleep for ever after a crash (L10, L37). | See [databases-and-lost-locks.md](databases-and-lost-locks.md). |
