@@ -173,10 +173,46 @@ The first run of both was on a new machine.
 | An EXR frame | 0.50 (0.12) | 0.176 (0.138) | 0.134 (0.139) |
 | A million deep `stat` calls; the target is 5 | | 3.4 (2.4) | 3.4 (2.5) |
 
+## With file browsers
+The peak now has [browsers](onlookers.md). `scripts/bench-peers` ran it on both programs in turn, with a writer killed, and every byte was right.
+
+| Five runs | `ea180212` | `b1c75774` |
+|---|---|---|
+| Save p99, ms | 227, 206, 199, 207, 200 | **231**, 172, 161, 170, 161 |
+| Save p50, ms | 112, 99, 101, 97, 97 | **135, 108, 105, 104, 101** |
+| Showing an artist's directory, median ms | 18 to 20 | **31 to 43** |
+
+## Trials that gained nothing
+One build had a switch for each, and the variants took turns three times. The first round was a new machine's, and is left out of the table; it was slower by half throughout. None of these is kept.
+
+| | A write of 4 KiB, µs | A tile of a TIFF, µs | Warm imports, ms (local: 86 to 98) |
+|---|---|---|---|
+| As it is | 43 to 68 | 148 to 169 | 136 to 152 |
+| A thread at `SCHED_IDLE` spins on the caller's core | 46 to 53 | 120 to 136 | 126 to 173 |
+| The same, yielding | 46 to 54 | 125 to 137 | 132 to 161 |
+| A `GETATTR` does not end a stream, and the reader watches for 500 µs | 43 to 49 | 133 to 150 | 115 to 177 |
+| Both | 43 to 53 | 117 to 131 | 126 to 154 |
+
+**Wrong guess: that the caller's core halts, and that waking it is the cost.** These machines use `haltpoll`, so an idle core spins already. A sixth off a tile does not pay for a third busy core.
+
+At the peak, for 8 s, only one of three rounds had a quiet host throughout. Save p99 was then 166 ms as it is, 149 with the spinner, 145 without the reader's yielding, 162 with chunks twice as long, and 184 with first segments half as long.
+The other rounds put them in other orders, so none shows a gain. The shorter segments took only 1 ms off the 20 in `chmod`, so that time is round trips and syncs, and not bytes.
+
+### A cold mapping
+200 MB, in ms, by a small program that copies from a mapping. Reading ahead by 2, 8 or 16 MiB gave 198 to 217 in all, against 211 and 219 for the present 4 MiB, which is within the noise.
+
+| The first 20 MB | The last byte | After `munmap` | The reader's own processor time |
+|---|---|---|---|
+| 32 to 57; the wire needs 17 | 182 to 202 | 198 to 219 | 111 to 134 |
+
+So the bytes arrive at 990 to 1,100 MB/s, about as fast as for large calls. The miss is the 16 ms in which Linux unmaps 49,000 pages, which the benchmark counts. The reader's thread is idle for a third of the time, so it is not the limit, as had been supposed.
+
 ## What is left
 - **A lone save in 4 KiB calls** takes 44 µs a call, which is the price of waking the caller's core. Even on one core, 12,200 calls would take 150 ms. Only a write-back cache can go lower, and that twin
   ([write-behind.md](write-behind.md)) was not built. Nor can the peak come near 1.5 times wire time without it: it is at 3.1 to 4.7.
 - **Unaligned writes are two requests each,** which is probably why the median save is slower than on the old mount. Direct I/O would join them, but brings back L51 ([writes.md](writes.md)).
-- **A cold mapping** misses its target by 5 to 15%. The reader's own thread allocates, clears and maps each page, and is the likely limit. That was reasoned, not profiled.
-- **Python's imports** send `OPEN`, `IOCTL`, `FLUSH` and `RELEASE` for each of 144 files, and list 19 directories afresh: 740 requests in all. Leaving out a reader's `FLUSH` would leave its locks behind.
-- **Saving the textures** takes 18 times as long as on a local disk, and was not looked into.
+- **A cold mapping** can gain only in its first 20 MB, which take twice their wire time.
+- **Python's imports** send 1,050 requests, at about 45 µs each. Each of 144 files needs `OPEN`, `IOCTL`, `FLUSH` and `RELEASE`, and 342 are `GETATTR`, since no gate outlasts a lease. The target allows about 400.
+  Leaving out a reader's `FLUSH` would leave its locks behind.
+- **Saving 1 GB of textures** takes 19 s because each tile of 8 KB is three requests: two for the unaligned write, and a `GETATTR`, since the write has made the kernel's attributes stale. A trace of 2,048 tiles has 4,120 and 2,057. That is 366,000 round trips in all. MooseFS took 40 s.
+- **One uncapped stream** is written more slowly than by `ea180212`, and **a cold tile** is read more slowly ([the figures](../docs/benchmarks.md)). Both now go through the kernel's pages, which is the likely cause. Neither was profiled.

@@ -1,0 +1,49 @@
+# A save need not wait for a dead onlooker
+
+**Outcome: built, measured, and not yet in.** `70d3bd73` has it, and `941db205` takes it out, because speed work waits until the mount has no wrong answer with a cure to try.
+
+## The problem
+A change first recalls the tokens that it makes false, and waits for the lease of a holder that has died. So a save waited 1.9 s if the dead machine had merely listed its directory, or read the scene.
+That does not shrink as the cluster grows, and the peak's p99 hid it: a death holds up one save of each artist, among a thousand.
+
+### Making the benchmark show it
+Each artist's machine now runs a file browser. That alone gave a save of 2 s in six runs of ten, since artists who save back to back soon recall whatever a browser holds. Real artists pause, and would meet it every time.
+So the meetings are arranged (`lab/bench/src/workloads/peak/encounters.rs`). Each artist has a small scene for each role of the victim, saves it every 3 s, and once more as soon as the victim is dead.
+
+## Options
+| Option | Verdict |
+|---|---|
+| Tokens of 200 ms, timed from the request | It alone bounds the wait for every holder. But it changes the answers' format, and each gate, loan and use of `Token::Inode` as `Token::Map` would have to know the time. Not built. |
+| Clients give back idle tokens after 100 ms | A browser that polls twice a second would still hold them for a fifth of the time, and the kernel's use of a token is unseen. Not built. |
+| **The manager withholds what the next save will need.** | Built. Withholding is always safe, so it is only a policy, and changes no format. |
+
+A directory is *watched* once changes there have had to recall from another node on two occasions, at least 2 s apart. For 20 minutes after its last change, the last 32 tokens that changes there made false are refused to other nodes that only look. Three rules bound the cost:
+- A node that is refused 64 times in one burst gets them all the same.
+- `open` always gets the file's tokens, since every `read` would otherwise ask. The client gives them back at the last `close`.
+- A subdirectory's name is never withheld. One walk in 128 through a directory without its times asks the manager, so that a node which walks without a break makes a burst.
+
+## What it gains
+Three runs each against its parent, in turn, with an idle node killed at the peak. The parent's first run was the machine's first, which is always slow.
+
+| | Before | After |
+|---|---|---|
+| A save as a lister dies: median (slowest), ms | 1,846, 1,935, 1,897 (1,945) | **30, 35, 31 (43)** |
+| As a reader dies | 1,817, 1,908, 1,872 (1,913) | **31, 36, 28 (40)** |
+| As an unrelated machine dies | 24, 32, 40 (42) | 24, 35, 30 (41) |
+| As its directory's manager dies | 1,855, 1,961, 1,911 | 1,742, 2,040, 1,841 |
+| Save p99, ms | 240, 173, 187 | 178, 165, 154 |
+| A save's `rename`, mean ms | 7.4, 6.4, 6.8 | 4.8, 5.3, 5.1 |
+| Showing an artist's directory, median ms | 41, 38, 44 | 47, 48, 51 |
+| Nine renders open 3,000 layers, s | 3.2, 3.2, 3.3 | 3.1, 3.2, 3.3 |
+| A deep `stat`, µs | 3.4, 4.2, 3.4 | 3.7, 3.5, 3.3 |
+
+The suites `fs`, `kernel`, `simulated` and `mount` passed with it, and so did 160 seeds. `scenarios` was cut short with no failure, and the cases of `lab/bugs` were not run.
+
+## Wrong turns
+- At first any holder of `Token::Map` was exempt, and one save still waited 1.96 s. The likely cause, which was not traced, is a loan's errand that looked the file up just as it was closed. Only holders of `Token::Size` are exempt now.
+- One walk in 32 asked at first, which broke the test that a hundred opens in a busy directory ask nothing.
+
+## What is left
+- **The first two saves** in a directory that has been quiet for 20 minutes still wait. So does a save over a scene that the dead node had open, or had asked about in a burst. Saves in place were not timed apart.
+- **A dead manager** costs 1.9 s if its own client was on the shard's roll, and about 0.1 s if it is killed when it is not. `ea180212` took 0.07 to 0.14 s in this benchmark, and so did the new mount in 14 of 18 runs whose fault came after 4 s.
+  So the new mount is worse here. The likely cause, from reading the code, is `keep_moves_announced`: every 20 s it puts a node on the rolls for the directories that its kernel has. The cure is to record which directories a manager's own client uses, so that its successor blocks only those.
