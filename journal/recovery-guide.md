@@ -49,3 +49,5 @@ The guide had grown to 2,500 words, half of them explanation. That half is now [
 
 The steps changed in five places. `full` did not mention pinned snapshots. A disk that turns up late must run beside its machine's new node, and not in its place. `unavailable` lacked the restored machine that is both up and down.
 The other two are in [two histories](bugs/L34-a-later-backup-stopped-a-restored-cluster.md#review-of-the-leap).
+
+Those seven drills and the eight harms were then run on the old mount too, at `c2f0987e`, and all passed.

@@ -21,3 +21,6 @@ In 510051085 the slow `write` itself waited for room for only 0.8 s. Six other n
 In each, three quarters of the machines or more were put back, and with them most of the council and of the shard's voters. In two the disks showed that they were copies. Copies whose voters all answer start by themselves, since a restore from one stop must.
 A replica that knew of later entries then reached them within 60 ms. The archive's files were all right afterwards, and only the meter `replica_lost_entries` failed the run.
 [A copy that never votes](bugs/L21-stand-ins-clones-and-mount-points.md#a-copy-that-never-votes-tried-and-worse) has been tried against this. We have left the simulator's rule as strict as it was.
+
+## What is left
+The old client has since become the default again. This sweep did not run it.

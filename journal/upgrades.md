@@ -42,3 +42,6 @@ Somebody who had not written the converter harmed one or two of the five recorde
 one file from before the conversion among converted ones, and the reverse; and a cut of power in the conversion, followed by a flipped bit.
 Each of 624 trials gave every name, byte and attribute, on the harmed nodes too if they started. Where all started and no fragment was harmed, two sound nodes were then killed. A directory of mixed formats was refused and left as it was,
 and one with no sound identity was refused, as at any other time. The trials took a third of a second each and found nothing, so they were not kept as a test.
+
+## Release 0.2 on real nodes
+Five nodes of ea180212 stored 340 names, with links, ACLs, extended attributes and holes. They were then stopped, and in a second run killed. Under `c2f0987e` every name, attribute and checksum was the same, also with two nodes down, and `fsck` was clean.

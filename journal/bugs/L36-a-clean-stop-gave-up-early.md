@@ -35,4 +35,4 @@ The seats leave last, so that the others can give their leases back.
 On the new mount it showed in one run of ten, always with `O_DSYNC` and with 88 bytes too many. Those reached to the end of a page. Linux had split the write there, the node had saved the first piece, and the keeper refused the second.
 That alone gives a true short count. But Linux then syncs what it has written, the keeper refused that too, and the error replaced the count.
 
-A stop now finishes every write that it has begun, as it did for appends. `amid_split_writes` has every write split. It failed at once before that change, and passed six runs of six after it.
+A stop now finishes every write that it has begun, as it did for appends. `amid_split_writes` has every write split. It failed at once before that change, and passed six runs of six after it. The old mount has no such cure.
