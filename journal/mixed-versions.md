@@ -19,5 +19,8 @@ as the drill `clean-stop` showed on that commit's forebear with no upgrade.
 
 Once that had been cured, a third run, of 41dcbdfc, held every promise in 132,308 calls, with 128 of Blender's frames. All three runs used the new mount.
 
-## What is left
-A mount is not handed from one build to another, since the keeper's shared memory has no fixed layout. So an upgrade breaks the open files of that one machine, and Blender ends before its own machine's turn.
+## Under running programs
+Nodes now change their program by [`larkfs restart`](restarts.md), so the checker excuses them nothing, and Blender goes on through its own machine's turn.
+On b1c75774, 13 such restarts between two levels gave no error and no wrong answer, and Blender saved and read back 288 frames and scenes. Going back after the level had risen was refused.
+
+That run failed all the same, in its last drill, which kills every node. Two programs with a mapping of one file kept failing each other's new descriptors, which gave five errors on a healthy node. 5b888861 is the cure for that.

@@ -13,6 +13,8 @@ So `build-deb` reads the version from the program, and warns if it is above 2.34
 | `cargo install --locked --git`, and that program in the `.deb`, on three containers of Debian 12 under systemd | 16 of 16 checks |
 | The same, on Debian 13 | 16 of 16 |
 | The `.rpm` of a development build, installed by `rpm --nodeps` on Debian 12 | 16 of 16 |
+| With the new mount and `larkfs restart`: the `.deb` and the `.rpm` on Debian 12, and a `cargo install` on Debian 13 | 18 of 18 each |
+| An upgrade from the package of ea180212, on Debian 12 | 5 of 5 |
 | Three nodes linked to Red Hat's build of glibc 2.34, from conda-forge's sysroot | They formed a cluster, and a 20 MB file read back right |
 
 No image of Rocky or Ubuntu was within reach. Linux 5.14 with Red Hat's changes, SELinux and systemd 249 are therefore untried.

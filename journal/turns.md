@@ -54,3 +54,12 @@ These are the longest calls on a spared node, in alternate runs of four waves:
 | One, with pauses of 150 ms | 10 to 20% | 1.93, 1.03, 1.26 s | 0.84, 1.20, 1.85 s |
 
 The first row has only two runs of each.
+
+**At a small peak, a wave costs nothing that shows.** Twelve nodes of the packaged program had links of 200 Mbit/s. Six ran `larkfs-lab bench peak` for 40 s, with 2 MB saves and 32 MB packs, and the other six were rebooted in three waves.
+
+| | Longest call | Slowest 1% of saves | Slowest load of a pack |
+|---|---|---|---|
+| No reboot, one run | 0.28 s | 0.21 s | 1.8 s |
+| Waves, three runs | 0.24, 0.22, 0.25 s | 0.22, 0.22, 0.27 s | 2.5, 2.3, 2.2 s |
+
+No call failed. The readers ran out of new packs half way, so the last wave met only saves. The target's 96 real nodes are still untried.
