@@ -23,4 +23,4 @@ Once that had been cured, a third run, of 41dcbdfc, held every promise in 132,30
 Nodes now change their program by [`larkfs restart`](restarts.md), so the checker excuses them nothing, and Blender goes on through its own machine's turn.
 On b1c75774, 13 such restarts between two levels gave no error and no wrong answer, and Blender saved and read back 288 frames and scenes. Going back after the level had risen was refused.
 
-That run failed all the same, in its last drill, which kills every node. Two programs with a mapping of one file kept failing each other's new descriptors, which gave five errors on a healthy node. 5b888861 is the cure for that.
+That run failed all the same, in its last drill, which kills every node. Two programs with a mapping of one file kept failing each other's new descriptors, which gave five errors on a healthy node. With the cure for that, 5b888861, a second run held every promise in 189,870 calls, with 238 frames and scenes. Both used the new mount; the old one has no `larkfs restart`.
