@@ -1323,6 +1323,7 @@ Whoever gave these verdicts wrote none of the changes, and read each diff.
 | Test | Change | Verdict |
 |---|---|---|
 | The drill `upgrade`, and `mixed-versions` | Nodes change their program by `larkfs restart`, and are no longer excused a crash for it. Blender goes on through its own machine's turn. Going back after the level has risen must be refused. | Stricter. |
+| `packaging/samba/tests/gateways`, and `FORMER` in `packaging/test` | The first follows the changed recipe, with the same checks. The second asks for a keeper, and for the message of the package, only with the new mount. | Not yet judged |
 | `packaging/test` | `dpkg` gets `--force-confold`, as the guide advises. It has two new checks, and others for an upgrade from 0.1. | Sound, judged from this row. |
 
 

@@ -22,3 +22,8 @@ In one run of the finished recipe, on a busy host, both addresses had taken a 50
 
 ## What is left
 Samba gets no notice of changes from Linux, so no client's window refreshes by itself. A gateway whose node hangs, and does not stop, keeps its address until CTDB's monitor has timed out often enough. That was not measured.
+
+## With the old mount
+The recipe had only been tried on the new mount. On the old one it passed seven checks of eight: a gateway whose node had been stopped kept its address, and took no save for two minutes.
+Our guess is that CTDB notices the new mount's `ENOTCONN`, but not the empty directory that the old one leaves. The recipe now makes CTDB a part of the node's service, and another gateway had the address after 7 s.
+A node that has crashed and cannot start again was not tried.
