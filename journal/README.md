@@ -155,7 +155,7 @@ Its code has been deleted. These entries still say much about Linux.
 - [growth.md](growth.md): Throughput is 93% of linear at 96 nodes on one host, and just misses 90% at 192.
 - [scale.md](scale.md): Overload fed on itself in five ways at 1,000 nodes on one host. The entry has their cures, and predictions for real hardware.
 - [connection-cost.md](connection-cost.md): Handshakes are cheaper, and a lost connection is announced to its peer. At 1,000 nodes on one host, calls still take up to 15 s.
-- [studio.md](studio.md): 600 nodes on 200 machines moved 20 to 22 GB/s through a death, with no error. One call took 6 s.
+- [studio.md](studio.md): 600 nodes on 200 machines moved 20 to 22 GB/s through a death, with no error. Release 0.2 moved 13 to 16.
 
 ## Operating and testing
 - [recovery-guide.md](recovery-guide.md): The recovery guide as numbered steps, followed on real nodes.

@@ -1,6 +1,6 @@
 # The studio's own peak, on separate machines
 
-**Outcome: 20 to 22 GB/s through a death, with no error. One call took 6 s, and its cause is not known.** The figures are in [earlier-figures.md](earlier-figures.md#the-studio-600-nodes-on-200-machines).
+**Outcome, at first: 20 to 22 GB/s through a death, with no error. One call took 6 s, and its cause is not known.** The figures are in [earlier-figures.md](earlier-figures.md#the-studio-600-nodes-on-200-machines).
 
 ## The problem
 The main job had never run in its own shape. On one host, 600 nodes measure only the host. The benchmark could already run in parts on separate machines, but it had three gaps:
@@ -37,5 +37,25 @@ The parts' raw records were lost when the machines were given up, along with mos
 The runs also came before the work on small writes and on processor time. They have to be repeated.
 
 ## Again, with release 0.2
-**The question:** does the release still carry the main job? Those runs are over a thousand commits old, and a snapshot is now taken each minute.
+**The question:** does the release still carry the main job? Those runs are nearly 900 commits old, and a snapshot is now taken each minute.
 [600 nodes on one host](scale.md#both-mounts-at-600-nodes-on-one-host) gave a save p99 of 5 s, but there twenty nodes share each core, so that cannot say whether the tail has grown. Only the same 200 machines can.
+
+**It does, with no error, but the targets are missed, and the figures are worse than before.** This is b75a3d25 with the default mount, by the commands above, after a rehearsal on four machines.
+Twenty seconds into each run, the machine of the council's leader was cut off, and lost power a second later.
+
+| | Target | Run 1 | Run 2 | Run 3 |
+|---|---|---|---|---|
+| GB/s | 20 | 13.3 | 14.9 | 16.2 |
+| A save: median, p99 and slowest, s | p99 0.5 | 1.25, 3.05, 4.3 | 1.21, 3.37, 7.9 | 1.29, 3.55, 6.3 |
+| p99 in calls of 1 MiB; of 4 KiB, s | | 0.75; 3.39 | 1.08; 4.05 | 0.89; 4.15 |
+| The longest call, s | 5 | 1.65 | 2.69 | 2.38 |
+| Processors busy, median | | 92% | 92% | 92% |
+
+- Every scene that was read back was right, the victims' too, and `fsck` found all safe. The only nodes that went down were the victims' nine, each about 3 s after the cut was ordered.
+- A snapshot of the idle cluster took 94 ms.
+- **The tail is not the death.** The slowest hundredth of the saves spend 3.0 to 3.8 s inside `write`, and in run 1 saves of about 3 s end in nearly every second.
+  They make 12,000 small calls on two full cores. [The new mount](new-mount-at-the-peak.md) lends such a writer priority, and was not tried here.
+- **This does not show how much of the fall is the code's.** The machines were others, and their processors can differ twofold. The peak now also has file browsers. The old program was not run in turn, and nor was a bare transfer.
+- Each further 20 GB/s would need 500 to 600 such cores, so 60 GB/s would need 1,500 to 1,800. That is extrapolated, and assumes that nothing central limits it.
+
+`docs/results/studio.jsonl` has the three reports, and the archives beside it the parts' raw records.
