@@ -234,7 +234,8 @@ def live(rounds: int) -> None:
         check_restore(*chance.choice([*snapshots.items()]), *chance.sample(range(NODES), 2))
         if turn % 3 == 0:
             check_quota(node, victim)
-        for name, wanted in snapshots.items():
+        # Only the new mount has `.snapshot`.
+        for name, wanted in snapshots.items() if os.environ.get("LARKFS_NEW_MOUNT") == "true" else ():
             compare(f"snapshot {name}", wanted, describe(mount(victim) / "top/.snapshot" / name))
         assert not os.listdir(home / "bait"), "a command has followed a symbolic link"
     run("larkfs", "backup", "--verify", backup, mount(0))

@@ -324,6 +324,7 @@ def main(cluster: Any) -> bool:
     operator.start(NODES[1:])
     assert cluster.wait(cluster.is_ok), "the cluster did not start"
     os.umask(0)
+    (out / "history.jsonl").touch()
     (top := Path(cluster.mounts[0], "top")).mkdir()
     for name, offset, length in itertools.starmap(place, SUBJECTS):
         (top / name).write_bytes(strip(1) * ((offset + length) // STRIP_BYTES))
