@@ -1297,6 +1297,7 @@ Whoever gave these verdicts wrote none of the changes, and read each diff.
 | `restarts.py` | Its scenarios strike four nodes in turn, where all struck one and waited out its quarantine. | Sound, by a second person. The faults and assertions are the same, and the scenario with five kills still meets a quarantine. |
 | `aimed.py handoffs` | A move or link to a free name must succeed. The file is then renamed over a saved one, and must be whole or be refused (change 5). | Sound, by a second person. |
 | `aimed.py late_stores` | A live job whose file another machine has written may get an error (change 2). New jobs, whose files are only read elsewhere, may get none. | Sound, by a second person. An overtaken job that exits with 0 must still have its stores. |
+| Those two cases, `archive.py` and `stress.py` | On the default mount the first two demand what they did before, and `archive.py` does not look into `.snapshot`, which that mount lacks. The stress prints where a program hangs. | No second person has judged these. |
 
 ### Ten thousand seeds on the new client
 
@@ -1323,7 +1324,7 @@ Whoever gave these verdicts wrote none of the changes, and read each diff.
 | Test | Change | Verdict |
 |---|---|---|
 | The drill `upgrade`, and `mixed-versions` | Nodes change their program by `larkfs restart`, and are no longer excused a crash for it. Blender goes on through its own machine's turn. Going back after the level has risen must be refused. | Stricter. |
-| `packaging/samba/tests/gateways`, and `FORMER` in `packaging/test` | The first follows the changed recipe, with the same checks. The second asks for a keeper, and for the message of the package, only with the new mount. | Not yet judged |
+| `packaging/samba/tests/gateways`, and `FORMER` in `packaging/test` | The first follows the changed recipe, with the same checks. The second asks for a keeper, and for the message of the package, only with the new mount. | Sound. It drops only what the default mount does not have. |
 | `packaging/test` | `dpkg` gets `--force-confold`, as the guide advises. It has two new checks, and others for an upgrade from 0.1. | Sound, judged from this row. |
 
 

@@ -1,8 +1,64 @@
 # The new mount's gate
 
-The new mount may replace the old once it passes the tests below. **It does not yet**, so the old one stays the default: the stress gave wrong bytes in 3 rounds of 66, and the differential test a wrong path.
-`make test-new-mount` runs the tests, with the failing cases and scenarios marked or left out. Somebody who wrote none of the mount made these runs, on Linux 7.3 with a development build. The host was busy: over 80 threads were ready to run on 32 cores.
-Cures landed after ce89d360. On those, at 72d79c9b, only two rounds of the stress and one replay were run, and **one of the rounds still gave wrong bytes.**
+The new mount may replace the old once it meets four conditions. Somebody who wrote none of it made these runs, on Linux 7.3 with a development build, and with up to ten clusters on one host.
+
+**It fails the third,** so release 0.2 keeps the old mount ([switching.md](switching.md)). No commit has had a clean hour of stress.
+
+| Condition | Commit | Result |
+|---|---|---|
+| 1. The checkers and suites pass under faults, with new seeds | b1c75774 | **Met, but for one seed.** `larkfs-lab check` passed 23 kinds of fault with 315,000 calls, and `sim --kernel` 100 seeds. So did pjdfstest (384 pass, 14 skipped), fsx, SQLite and LMDB. The differential test passed 11 seeds of 12, and the twelfth demanded what the contract gives up. It passed 12 more at 4b6f9a4c, and 12 at e73014b4. Later commits did not get these runs. |
+| 2. Each of the 386 fixed cases is accounted for | | **Met, with three left.** [The table's](fixed-cases.md) reasons were checked, but its cases were not run again. Three positions after appends (W3) are accepted as the rest of an open bug. Three waits of killed programs (H12) and two cases of `EAGAIN` (W18) count as the contract, though both are wider than before. |
+| 3. An hour of stress shows no wrong byte and no hang | | **Not met.** See below. |
+| 4. The peak's saves are no slower than at ea180212 | b1c75774 | **Met,** by its author's runs. The p99 was 161 to 172 ms in four runs and 231 in the first, against 199 to 227. |
+
+These stand in the way of the next attempt.
+- A moved directory is sometimes found in the wrong place (seed 17090005). The cause is not known.
+- One hang (seed 16311020) and two rounds with `SIGBUS` have not been traced. Their likely causes have been removed, and the 30 rounds since are too few to tell.
+- `msync` has given `EIO` on a healthy node ([the outside check](promise-checks.md)).
+- [W52](new-mount-issues.md) is a new kind of wrong answer, which the contract does not allow. W10's `SIGBUS` is not accepted either, since it needs no fault.
+
+## What the third attempt found on the way
+Run the stress with `LARKFS_NEW_MOUNT=true STRESS_SEED=N STRESS_SECONDS=60 cargo test --workspace --test new_mount no_look`. A seed fixes the changes, but not the timing. No seed was run twice. A fifth of the rounds had no faults.
+
+| Commit, oldest first | Rounds of a minute | Million looks | With wrong bytes | With a wrong name | With a hang | With only an error |
+|---|---|---|---|---|---|---|
+| 8d8d78bb | 70 | 3.5 | 2 | | | 2 |
+| 4b6f9a4c | 12 | 0.4 | | | | |
+| b1c75774 | 55 | 9.4 | 2 | | | 4 |
+| e73014b4 | 50 | 5.2 | | 1 | | 1 |
+| 42fe8d68 | 36 | 1.5 | | | | 1 |
+| d0158045 | 57 | 5.5 | | | 3 | 2 |
+| 3f754e1d, with eight rounds of the growing file alone | 33 | 6.2 | | | | 2 |
+| f59829ef | 10 | 1.4 | | | | |
+| dd1826f6 | 28 | 1.6 | | 1 | | |
+| 7a484e09 | 30 | 1.7 | | | | |
+
+| Harm | Where | What happened | Since then |
+|---|---|---|---|
+| Loss | Stress 15201019, at 8d8d78bb | With no fault, a write that lengthened a small file was saved with zeroes from the old end on. Two machines read them. | Cured by 9871206c |
+| Wrong bytes | `squall power` and `hail`, up to 4b6f9a4c | A reader of a shared log saw a damaged record. It was probably its own machine's append, in the pages at the old end. | Cured by e73014b4, but for W52 |
+| Wrong bytes | `aimed.py readers`, up to e73014b4 | With no fault too, `read` and `sendfile` gave up to 30 KB of zeroes past the end of a truncated file. On one core that was so in 11 of 9,000 such looks. | Cured by 42fe8d68 |
+| Wrong bytes | Stress 15200018, at 8d8d78bb | With no fault, a starved mapping showed zeroes from an old end. | Not traced, and not seen again |
+| Wrong bytes | Stress 16111006, at b1c75774 | `sendfile` gave zeroes past the end as its node started again. | 42fe8d68 cures a cause that was found by reading |
+| Wrong bytes | Stress 16114014, at b1c75774 | Mappings and `sendfile` gave zeroes for a saved append as their node's cut ended. | Cured by d0158045 and f59829ef |
+| Wrong answer | Stress 16311002, at e73014b4 | A moved directory was found in its old place as the node's pause ended. | 2d1c8e5c closes three ways that were found by reading |
+| Wrong answer | Stress 17090005, at dd1826f6 | The same, on a healthy node, in the second that another was paused. | Not traced |
+| Hang | Stress 16311020, at d0158045 | Seven programs were still waiting two minutes after a round in which the first one's node had been killed three times. | Not traced. 3483aaa2 removes a likely cause |
+| Hang, in doubt | Stress 16310019 and 16314029, at d0158045 | With no fault, a starved reader had not ended after two minutes. It has idle priority on a core that eight clusters shared, so it may merely have starved. | The stress now prints where a program waits |
+| Hang | `tangle.py`, at 8d8d78bb | With no fault, 5 of 64 sets of programs stood still for 15 s. | Cured by 1ba64cc6 |
+| Error | Stress 15202015 and 15200010, at 8d8d78bb | `SIGBUS` inside a file. | Cured by 1ba64cc6 |
+| Error | `churn.py 152002`, at 8d8d78bb | `ESTALE` from an `open` on a healthy node. | Cured by f4d04809 |
+| Error | Stress, twice at b1c75774 | `EIO` for a writer and for a copy, just after their node's restart. | The copy's may have been the test's own error. The writer's (16113012) is not traced |
+| Error | Stress, six times up to 3f754e1d | `copy_file_range` gave `EPERM` twice in a row. | Cured by 2d1c8e5c |
+| Error | Stress 16313022 and 16313026, at d0158045 | `SIGBUS` inside a file again. | Not traced |
+| None | Differential 161106, at b1c75774 | `getcwd` was old on a paused node, which change 4 allows. | The test now allows it |
+
+- **The stress is not enough.** Its programs keep their files open, so it never met the zeroes that short-lived readers got. No earlier check had run `aimed.py`, `tangle.py` or `churn.py` on this mount, and each found a bug in its first run.
+- **A starved host and an idle one find different bugs.** On four crowded cores a round made some 50,000 looks, and gave wrong bytes with no fault. On 32 idle ones it made 170,000, and gave them as faults ended.
+- `handovers.py` passed on Linux 6.1 at d0158045. The emulated 6.12 crashed while it booted, and was not tried again in this check.
+
+## The second attempt, at ce89d360
+This is history. The stress gave wrong bytes in 3 rounds of 66, and the differential test a wrong path. The host was busy: over 80 threads were ready to run on 32 cores.
 
 | Test | Commit | Result |
 |---|---|---|
@@ -19,9 +75,7 @@ Cures landed after ce89d360. On those, at 72d79c9b, only two rounds of the stres
 | [The peak](new-mount-at-the-peak.md) | 093ca68b | Passes, by its author's runs. |
 | The 386 cases that were `fixed` at ea180212 | | Not run as a whole in this check. [on-new-mount](../lab/bugs/on-new-mount) has those that still fail. Its marks `contract` and `gone` were [read one by one](checking.md), and six were wrong. |
 
-## What stands in the way
-Run the stress with `LARKFS_NEW_MOUNT=true STRESS_SEED=N STRESS_SECONDS=60 cargo test --workspace --test new_mount no_look`. A seed fixes the changes, but not the timing.
-
+### Its failures
 | Harm | Seed | What happens | Since then |
 |---|---|---|---|
 | Wrong bytes | 14222002 | `read` and a mapping gave the version before the saved one, in the second that their node's pause ended. | 6c5f0480 cures a cause that the simulator could reproduce. |
@@ -34,7 +88,7 @@ Run the stress with `LARKFS_NEW_MOUNT=true STRESS_SEED=N STRESS_SECONDS=60 cargo
 | Error | 14224006 | One `EIO` from a copy, just after its node's restart. | Not traced. |
 | In doubt | `contract.py` | An `fsync` succeeded where another machine had rewritten the file. The host was overloaded, so the write may have been saved before the pause. | Not traced. |
 
-### What is accepted as left
+### What was accepted as left
 The contract allows a bug of the old mount to stay if its trigger is no likelier, and allows a fault to give a clear error.
 
 | Verdict | Bugs |
@@ -46,7 +100,7 @@ The contract allows a bug of the old mount to stay if its trigger is no likelier
 
 `syncfs` still saves nothing.
 
-## What this check found on the way
+### What it found on the way
 | Finding | How | Outcome |
 |---|---|---|
 | Half of all clean stops under load took 20 s, and gave writes up. | The drill `clean-stop` passed, but its times were 21 s apart. | Cured |

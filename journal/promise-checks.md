@@ -3,6 +3,50 @@
 [lab/outside](../lab/outside/README.md) records what clients send and get back while real nodes fail under load, and judges the record against [a fixed list of promises](promises-at-d214d2e.md).
 It allows none of the documents' exceptions. Whoever runs it has written none of the code that it checks. Add a section for each check, the newest first.
 
+## The twelfth check: release 0.2, on both mounts
+It used a development build on four to ten nodes, with up to ten clusters on one host. The promises were listed afresh: U1 to U12 of the brief, and [P1 to P23](../docs/semantics.md#promises) of the manual, several of which were narrowed as a result.
+
+| Mount | Runs | Calls | Faults | Violations | Longest wait after one fault |
+|---|---|---|---|---|---|
+| Default, at dd1826f6 | `storm crash` and `hot`; `gale mix`, `double` and `brim`; `squall away` and `power`; `hail away` (seeds from 170801) | 710,000 | 49 | 22 refusals of files that an absent writer had mapped (B9) | 2.9 s |
+| Default, repeated at 7a484e09 after the last fix | `storm crash`, `gale mix`, `squall away` (171821 to 171823). `routine.py` held too. | 292,000 | 16 | None | 2.3 s |
+| New, at e73014b4 | The same eight (seeds from 163101) | 890,000 | 49 | See below | One append through io_uring waited 10.8 s, across two faults. |
+
+The verdicts are for the default mount. "Held" means that no record broke the promise. The [known issues](../docs/known-issues.md) still break several.
+
+| Promises | Verdict | Evidence |
+|---|---|---|
+| U1 to U4, U8, U10, P1 to P9, P11, P18 | Held | Those runs, which include power cuts of one, two and all nodes. `aimed.py handoffs`, `late_stores`, `readers`, `waiters` and `farm`. Twelve seeds of the differential test. |
+| U5, P15 | Held, but zones were not checked | `gale double`, and the nights of `routine.py` |
+| U6 | Held, in one run each | With links of 50 Mbit/s, a cut cost 8% among 4 nodes and 8% among 8. Among 8 it cost 15% for the first 5 s. |
+| U7, P17 | Held for the 5 s. The 500 ms were not checked. | Those runs |
+| U9, P20 | Held, but clones and clocks were not checked | `churn.py`, and `larkfs-lab check` with 23 kinds of fault and 221,000 calls |
+| U11 | Held, weakly | 4 and 8 nodes carried 38 and 49 MB/s, which is far less than in proportion. |
+| U12, P22 | Held, but `df` was not compared with what fits | `storm hot`, `gale brim`, and the full disks of `churn.py` |
+| P10 | Held for seconds. Ten minutes were not checked. | `larkfs-lab check` |
+| P12 | Held | `aimed.py databases`, `databases.py` and `squall` |
+| P13 | Held for saves. Causes and effects were not checked. | `routine.py` compares each snapshot with the record of saves. It reads them on a node with the new mount. |
+| P14 | Held for backups and quotas. History on a full cluster was not checked. | Four rounds of `archive.py`, and `seasons.py` |
+| P16 | Held, but for B9 | Those runs, and the drill `kill-callers` |
+| P19 | Held for waves. Keys were not checked. | `routine.py`, and the drill `reboot-wave` |
+| P23 | Held for the upgrade from ea180212. The package and a rolling upgrade were not checked. | `seasons.py` |
+| P21, and the rows about security | Not checked | |
+
+**The new mount breaks U2, U8, P3, P4, P8, P16 and P20** in [its gate](new-mount-gate.md), which also found one loss of saved bytes. The traced causes have been cured, and the others have not.
+Its eight records have no loss. They have what its contract allows: old paths and refusals of `fchmod` on absent nodes, free names for an absent writer's files, and 12 mixed or short reads while a write or a truncation was under way.
+Beyond that, 12 files with nothing lost were refused (B9), and 58 appends through io_uring gave `EAGAIN` (W18).
+
+**`routine.py` is new.** Its programs keep their files, mappings and locks through restarts, nights, waves, crashes and a power cut, while snapshots are taken. On the new mount it held in three runs of five.
+In one (seed 170922, at dd1826f6), `msync` gave `EIO` on a healthy node, just as another that had mapped the file came back from a crash. That has not been traced.
+With its saves and its exclusive lock taken out, it reports wrong looks, wrong snapshots, lost appends and lost counts. `storm rollback` was violated too, as it must be.
+
+`archive.py 164000` found that an interrupted restore split a hard link. 207d579f cures that.
+
+These failures were the check's own, and it was mended for each.
+- Programs outlived a power cut that had lost their keeper's id, which no real one allows. That was the fifth run of `routine.py`.
+- In seed 170922, the first calls of three programs were not recorded, since their users could not create the record.
+- `routine.py` and `archive.py` each looked for `.snapshot` on the default mount, which has none.
+
 ## The eleventh check: fc2b3205 on the default mount, ce89d360 on the new
 It used a development build on five to ten nodes of a busy host. A few cures of the new mount landed afterwards, and were not checked.
 
