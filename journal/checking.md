@@ -1347,3 +1347,18 @@ Whoever gave these verdicts wrote none of the changes, and read each diff.
 | `scripts/on-kernel` | The guest has one core in place of four, and its clock counts instructions. The scenarios are the same. | Accepted. It found a bug, but no longer tries races between cores on those kernels. |
 | `old_ends.py` | Two scenarios that were marked W52 are merged into unmarked ones. | Stricter. It accepts a look of any length, so it says nothing of `SIGBUS` or short reads. |
 | The return of the old mount (205dfdbf) | Its cases and its branches of the tests are back. | Only the list of cases was judged. It has every line of 849d8bcc, with the same marks. |
+
+### The default mount's tests, after its return
+These verdicts come from reading alone, by a model that wrote none of the changes. Nothing was built or run. Each compares with 849d8bcc.
+
+| Test | Change | Verdict |
+|---|---|---|
+| The drills `upgrade` and `restart`, and `mixed-versions` | They call `larkfs restart` on both mounts. | **Wrong** on the default mount, which refuses that command. None of them can pass there, and nor can `larkfs-lab check` without `--faults`, which includes `restart`. That mount has lost its test of a rolling upgrade. |
+| The rule for sparse files, the differential's `getcwd`, `absent_guard.py`, `unlock_after_saved_stores.py` | Judged above for the new mount. | As strict on the default mount, where none of those changes applies. The allowance for `getcwd` quotes no sentence of the manual, as the others must. |
+| `lab/bugs/run` and `cases` | Ten new cases have the mark `new`, and run only on the new mount. Known issues are read from a table. | As strict. All ten are in `on-new-mount`, but nothing demands that, and one that was left out would never run. |
+| The other changed or new scripts of `lab/bugs` | New cases and arguments. | As strict or stricter. `failed_write_at_a_stop.py` is `fixed` only on the new mount. Of the seven cases of `recovery_without_loss.py`, one is listed, and none for the default mount. |
+| `restart.rs`, `new_mount_scenario`, `open_bugs.rs` | A new test, the mark of one new scenario, and two new names. | Sound. On the default mount the first demands a refusal, and a file that still works. |
+| `aimed.py handoffs` and `late_stores`, on the default mount | Their branches for it. | As strict. `late_stores` has half as many jobs again, so a seed gives another history. |
+| `archive.py`, on the default mount | It does not compare `.snapshot`. | **Looser**, and accepted, since that mount has none. A snapshot is now compared only if it is drawn for a restore. |
+| `packaging/test` and `gateways` (018d76d9) | Four demands are made only of the new mount. The gateway follows the new recipe. | Sound. None was made of the default mount before, and its upgrade must still keep files and unsaved writes. The gateways' checks are the same. |
+| The model of the kernel (9871206c) | A cached write takes its bytes from the pages as its request is read. | Stricter, and as in Linux 6.12, which unlocks a filled page before it sends. Its two new tests look only for zeroes, so a lost write would pass. The racing one allows `EINTR` with no fault. |
