@@ -25,9 +25,11 @@ This time all work was done on the switched tree, so that the gate would judge e
 
 | Option | For | Against |
 |---|---|---|
-| Release the new mount | It is faster at the peak, runs on studios' kernels, and cures losses that the old one has. Its last 150 rounds of stress had shown no wrong byte. | Three of the last 57 rounds hung, and two gave `SIGBUS` inside a file. Each batch of cures had been followed by a new kind of failure, once a loss of saved bytes with no fault. |
+| Release the new mount | It is faster at the peak, runs on studios' kernels, and cures losses that the old one has. Its last 150 rounds of stress had shown no wrong byte. | One of the last 57 rounds hung (two more seemed to, but their readers may only have been starved), and two gave `SIGBUS` inside a file. Each batch of cures had been followed by a new kind of failure, once a loss of saved bytes with no fault. |
 | Cure those, and run the gate once more | Sixty rounds might have been clean. | Several failures had come once in 30 to 60 rounds, so one clean hour on code that was minutes old would have shown little. |
 | **Keep the old mount** | It is what the gate prescribes, and its bugs are known. | Users keep those bugs, and go without `.snapshot`, restarts under programs and Linux before 6.6. |
+
+After that choice, 30 rounds on a later commit were clean. But one before them had again found a moved directory in its old place, and nothing had been done about that in between.
 
 Nearly all of the late failures have one shape. A file's size changes on one machine, while another's kernel copies into, clears or pads the page at its own old end, without asking.
 Each cure ordered one more pair of those events, which is fixing case by case again. The cure that held best took the page cache out of the matter: descriptors that append now have direct I/O.

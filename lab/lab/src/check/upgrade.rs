@@ -6,7 +6,7 @@ use std::process::Stdio;
 
 use anyhow::{Context, Result, ensure};
 use larkfs_check::{Line, Outage, OutageKind, PosixMount, Recording};
-use larkfs_cluster::{Cluster, Node};
+use larkfs_cluster::{Cluster, Node, is_new_mount};
 
 /// The first node is the last to be upgraded, so that a program on its mount sees every mixture.
 pub fn run(cluster: &Cluster, recording: &Recording) -> Result<()> {
@@ -28,7 +28,10 @@ pub fn run(cluster: &Cluster, recording: &Recording) -> Result<()> {
         outcome
     };
 
-    let upgrade = |node: Node, program: &Path| node.install(program).and_then(|()| node.restart_in_place());
+    let upgrade = |node: Node, program: &Path| match is_new_mount() {
+        true => Ok(node.install(program).and_then(|()| node.restart_in_place())?),
+        false => replace(node, program, &|| Ok(())),
+    };
     nodes.iter().try_for_each(|&node| replace(node, old, &|| Ok(())))?;
     eprintln!("each node has a path of its own for its program");
 
@@ -40,17 +43,26 @@ pub fn run(cluster: &Cluster, recording: &Recording) -> Result<()> {
         ensure!(is_told == (program == new), "status is wrong about the upgrade");
         eprintln!("all but the first node run {}", program.display());
     }
+    if !is_new_mount() {
+        dismiss_programs();
+    }
     upgrade(first, &new)?;
     ensure!(level(first)? > old_level, "the level has not risen");
 
     let last = others[others.len() - 1];
-    let is_refused = upgrade(last, old).is_err_and(|it| it.to_string().contains("cannot take over"));
-    ensure!(is_refused, "a node of the new level has not refused to become the old program");
+    if is_new_mount() {
+        let is_refused = upgrade(last, old).is_err_and(|it| it.to_string().contains("cannot take over"));
+        ensure!(is_refused, "a node of the new level has not refused to become the old program");
+    }
     replace(last, &new, &|| ensure_refusal(cluster, last))?;
-    eprintln!("the upgrade is over");
-    // For such a program to end.
-    std::thread::sleep(std::time::Duration::from_secs(10));
+    dismiss_programs();
     Ok(())
+}
+
+/// Those on the first node's mount watch for this line.
+fn dismiss_programs() {
+    eprintln!("programs should end now");
+    std::thread::sleep(std::time::Duration::from_secs(10));
 }
 
 fn ensure_refusal(cluster: &Cluster, node: Node) -> Result<()> {
