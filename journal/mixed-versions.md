@@ -24,3 +24,11 @@ Nodes now change their program by [`larkfs restart`](restarts.md), so the checke
 On b1c75774, 13 such restarts between two levels gave no error and no wrong answer, and Blender saved and read back 288 frames and scenes. Going back after the level had risen was refused.
 
 That run failed all the same, in its last drill, which kills every node. Two programs with a mapping of one file kept failing each other's new descriptors, which gave five errors on a healthy node. With the cure for that, 5b888861, a second run held every promise in 189,870 calls, with 238 frames and scenes. Both used the new mount; the old one has no `larkfs restart`.
+
+## With the default mount
+The drill ran once at f896cd70, beside `make test`, with a stop and a start for each upgrade. **It fails.** The upgrade, the way back and the rise of the level all worked, Blender read back its 207 frames and scenes,
+and none of 199,558 calls gave a wrong answer. But six gave `ENOTCONN` more than the allowed 2 s after their node was back.
+
+All six are the `open` of the worker that takes only locks. It opens relative to a descriptor of its directory, which a restart of this mount breaks for good, and it can be idle for seconds.
+In the two cases that were looked at, the node's workers failed twice in all after that restart. So the cause is very probably that worker's first use of its old descriptor.
+The limit has not been changed. The right cure is to record when a worker attaches, and to excuse only descriptors from before the restart.

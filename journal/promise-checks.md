@@ -709,3 +709,7 @@ These runs also reported violations that were traced to the check. It was mended
 It made 7.2 million calls on 6 to 18 nodes under 190 faults, with `storm`, `gale` and `spot.py` only. No `read` was wrong and no saved data was lost, except through shared mappings or with `--cached-reads`.
 Broken were U2, U6, U8, U10, D8, D15, D24, D25, D33, D35, D38, D42, D45, D46 and D53, and D47 was in doubt. Not checked were D43, D51, D52, D61 to D63, and power cuts.
 Most of the bugs that lost data at that commit came from requests that it did not make, and `squall` was written to make them.
+
+## The waits of release 0.2
+`make test-stalls` passed on a quiet host, with the default mount of release 0.2 and no later change to the product. It made 1.73 million calls under 20 faults, with no violation.
+The longest wait on a spared node was 3.7 s, and 0.15 s for a call that needed nothing of the victim.
