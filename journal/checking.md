@@ -1362,3 +1362,8 @@ These verdicts come from reading alone, by a model that wrote none of the change
 | `archive.py`, on the default mount | It does not compare `.snapshot`. | **Looser**, and accepted, since that mount has none. A snapshot is now compared only if it is drawn for a restore. |
 | `packaging/test` and `gateways` (018d76d9) | Four demands are made only of the new mount. The gateway follows the new recipe. | Sound. None was made of the default mount before, and its upgrade must still keep files and unsaved writes. The gateways' checks are the same. |
 | The model of the kernel (9871206c) | A cached write takes its bytes from the pages as its request is read. | Stricter, and as in Linux 6.12, which unlocks a filled page before it sends. Its two new tests look only for zeroes, so a lost write would pass. The racing one allows `EINTR` with no fault. |
+
+## A mapping failed beside a write, with no fault (W53)
+At 40460e3b, with two whole test runs sharing the host, `a_death_on_full_disks_with_the_cleaner_running_breaks_no_promise` failed once. Before any fault, a use of a new mapping gave `EFAULT`.
+The file's first `write`, on the same node, had then been under way for 113 ms, and returned 7 ms later. So `fstat` had probably shown a size that the kernel did not yet have.
+That is inferred from the record, and has not been forced. It is not cured, and the test is unchanged, so it can fail again.
