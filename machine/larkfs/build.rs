@@ -15,9 +15,8 @@ fn main() {
     println!("cargo::rerun-if-changed=../../lab/formats/recorded");
     let version = format!("{} ({:.8})", env!("CARGO_PKG_VERSION"), commit().unwrap_or("unknown".into()));
     let (disk, wire) = source.fingerprints();
-    let build = format!(
-        "larkfs_base::Build {{ version: {version:?}, disk_fingerprint: {disk}, wire_fingerprint: {wire} }}"
-    );
+    let fingerprints = format!("larkfs_base::Fingerprints {{ disk: {disk}, wire: {wire} }}");
+    let build = format!("larkfs_base::Build {{ version: {version:?}, fingerprints: {fingerprints} }}");
     let directory = env::var_os("OUT_DIR").expect("cargo sets it");
     fs::write(Path::new(&directory).join("build.rs"), build).expect("the build directory can be written");
 }

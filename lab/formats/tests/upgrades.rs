@@ -7,7 +7,7 @@ use std::cell::RefCell;
 use std::collections::BTreeSet;
 use std::time::Duration;
 
-use larkfs_base::{Ino, codec};
+use larkfs_base::{Ino, Level, codec};
 use larkfs_fs::{Access, Client, Kind, Lock, LockFamily, LockOwner, SetAttr};
 use larkfs_node::Verdict;
 use larkfs_replica::{Batch, OldStorage, RaftGroup};
@@ -15,7 +15,7 @@ use larkfs_upgrade::{UpgradeError, upgrade};
 use larkfs_world::{Computer, World};
 use studio::*;
 
-const FORMATS: [u8; 4] = [1, 3, 4, 6];
+const FORMATS: [u8; 5] = [1, 3, 4, 6, 7];
 
 fn recorded<T: serde::de::DeserializeOwned>(name: &str) -> T {
     codec::decode(&larkfs_formats::recording(name)).unwrap()
@@ -161,18 +161,25 @@ fn a_cluster_of_release_0_2_opens_whole() {
     ["stopped", "cut"].into_iter().for_each(|ending| opens_whole(6, ending));
 }
 
-/// The two nodes that are away keep the cluster at level 6.
 #[test]
-fn a_restore_can_begin_before_every_node_has_been_upgraded() {
-    let (world, (_, disks)) = (World::new(1), recording(6, "stopped"));
+fn a_cluster_of_0b44131a_opens_whole() {
+    ["stopped", "cut"].into_iter().for_each(|ending| opens_whole(7, ending));
+}
+
+/// That program takes a directory only with its own level and fingerprint, which are these four bytes of the identity.
+#[test]
+fn a_directory_keeps_the_format_of_0b44131a_until_the_level_rises() {
+    let (world, (_, disks)) = (World::new(1), recording(7, "stopped"));
     let computers = computers_with(&world, &disks);
-    let node = boot(&world, &computers[..3]).remove(1);
-    computers[1].run(async move {
-        find(&node.fs(), Ino::ROOT, MONDAY).await;
-        let source = node.history().catalog().await.unwrap().find(MONDAY).unwrap();
-        let undo = node.history().with_undo(source, 1, async |undo| Ok(undo)).await.unwrap();
-        assert!(undo.snapshot > source && undo.room_bytes.is_some());
-    });
+    let format = |files: &Files| files["identity"][12..16].to_vec();
+    let formats =
+        |computers: &[Computer]| BTreeSet::from_iter(computers.iter().map(|it| format(&files_of(it))));
+    let _nodes = boot(&world, &computers[..4]);
+    world.run_for(Duration::from_secs(60));
+    assert_eq!(formats(&computers), [format(&disks[0])].into());
+    let _last = boot(&world, &computers[4..]);
+    world.run_for(Duration::from_secs(60));
+    assert_eq!(formats(&computers), [vec![Level::NEWEST.0, 0, 0, 0]].into());
 }
 
 #[test]

@@ -83,7 +83,7 @@ impl SharedInstant {
 impl Shared {
     pub fn create() -> io::Result<OwnedFd> {
         let memory = memfd_create("larkfs-mount", MemfdFlags::CLOEXEC)?;
-        rustix::io::write(&memory, Layout::of_this_build().as_bytes())?;
+        rustix::io::write(&memory, Layout::stamped().as_bytes())?;
         ftruncate(&memory, size_of::<Shared>() as u64)?;
         Ok(memory)
     }
@@ -108,7 +108,7 @@ impl Shared {
 
     /// Comes before this process writes any note.
     pub fn stamp(&self) {
-        self.layout.store(zerocopy::transmute!(Layout::of_this_build()), SeqCst)
+        self.layout.store(zerocopy::transmute!(Layout::stamped()), SeqCst)
     }
 
     pub fn is_keepers(&self, thread: u32) -> bool {

@@ -16,7 +16,7 @@ use std::sync::{Arc, Mutex};
 use std::time::{Duration, Instant};
 use std::{io, thread};
 
-use larkfs_base::{Bytes, Rope, codec};
+use larkfs_base::{Bytes, Level, Rope, codec};
 use larkfs_host::Message;
 use mio::net::UdpSocket;
 use mio::{Events, Interest, Poll, Registry, Waker};
@@ -222,7 +222,8 @@ impl Sessions {
 
     fn seal(&mut self, kind: Kind, payload: &[u8]) -> Vec<u8> {
         self.counter += 1;
-        let mut sealed = codec::encode(&Header { dialect: Dialect::ours(), from: self.address, kind });
+        let dialect = Dialect::at(Level::OLDEST_SPOKEN);
+        let mut sealed = codec::encode(&Header { dialect, from: self.address, kind });
         sealed.extend_from_slice(payload);
         self.key
             .seal_in_place_append_tag(nonce(self.counter), Aad::empty(), &mut sealed)
@@ -250,7 +251,7 @@ impl Sessions {
         let counter = u64::from_le_bytes(*counter);
         let plain = self.unseal(salt, counter, sealed)?;
         let (Header { dialect, from, kind }, payload) = codec::decode_prefix(&plain).ok()?;
-        Dialect::ours().check(dialect).ok()?;
+        dialect.check().ok()?;
         let sender = self.senders.get_mut(salt)?;
         match kind {
             Kind::Message { ticket, boot } if ticket == sender.ticket => {

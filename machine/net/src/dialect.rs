@@ -1,8 +1,9 @@
 //! Which builds can talk to each other.
 //!
-//! Nothing is negotiated. Each message names its own level, and the cluster's map says which may be sent.
+//! Each message names its own level, and the cluster's map says which may be sent. An older program judges a peer by rules
+//! that cannot be changed any more, so it is shown the dialect of its own level.
 
-use larkfs_base::{Build, Level};
+use larkfs_base::Level;
 use serde::{Deserialize, Serialize};
 
 /// The newest level that a build speaks, and how many before it. Versions up to 5 sent their number and a zero.
@@ -12,7 +13,7 @@ pub(crate) struct Levels(pub [u8; 2]);
 #[derive(Debug, Clone, Copy, Serialize, Deserialize)]
 pub(crate) struct Dialect {
     pub levels: Levels,
-    /// See [`Build::wire_fingerprint`].
+    /// See [`Level::fingerprints`].
     pub fingerprint: u32,
 }
 
@@ -24,7 +25,11 @@ pub(crate) enum Mismatch {
 }
 
 impl Levels {
-    pub(crate) const OURS: Levels = Levels([Level::NEWEST.0, Level::NEWEST.0 - Level::OLDEST_SPOKEN.0]);
+    pub(crate) const OURS: Levels = Levels::up_to(Level::NEWEST);
+
+    const fn up_to(newest: Level) -> Levels {
+        Levels([newest.0, newest.0 - Level::OLDEST_SPOKEN.0])
+    }
 
     pub(crate) fn check(self, theirs: Levels) -> Result<(), Mismatch> {
         let is_shared = self.oldest().max(theirs.oldest()) <= self.newest().min(theirs.newest());
@@ -41,16 +46,24 @@ impl Levels {
 }
 
 impl Dialect {
-    pub(crate) fn ours() -> Dialect {
-        Dialect { levels: Levels::OURS, fingerprint: Build::this().wire_fingerprint }
+    /// Ours, as if `level` were the newest.
+    pub(crate) fn at(level: Level) -> Dialect {
+        Dialect { levels: Levels::up_to(level), fingerprint: level.fingerprints().wire }
     }
 
-    pub(crate) fn check(self, theirs: Dialect) -> Result<(), Mismatch> {
-        self.levels.check(theirs.levels)?;
+    /// What a peer is shown. One that we cannot talk to learns our newest level.
+    pub(crate) fn towards(theirs: Levels) -> Dialect {
+        let is_spoken = (Level::OLDEST_SPOKEN..Level::NEWEST).contains(&theirs.newest());
+        Dialect::at(if is_spoken { theirs.newest() } else { Level::NEWEST })
+    }
+
+    /// Whether we can talk to a peer that shows this.
+    pub(crate) fn check(self) -> Result<(), Mismatch> {
+        Levels::OURS.check(self.levels)?;
         // A build speaks the levels before its newest as they were released.
-        let shared = self.levels.newest().min(theirs.levels.newest());
-        let meaning = |it: Dialect| if it.levels.newest() == shared { it.fingerprint } else { 0 };
-        if meaning(self) == meaning(theirs) { Ok(()) } else { Err(Mismatch::Build) }
+        let shared = self.levels.newest().min(Level::NEWEST);
+        let meaning = if self.levels.newest() == shared { self.fingerprint } else { 0 };
+        if meaning == shared.fingerprints().wire { Ok(()) } else { Err(Mismatch::Build) }
     }
 }
 
@@ -58,23 +71,29 @@ impl Dialect {
 mod tests {
     use super::*;
 
+    const OF_0B44131A: Dialect = Dialect { levels: Levels([7, 1]), fingerprint: 1_647_348 };
+
     #[test]
     fn builds_talk_only_if_they_mean_the_same_by_a_level_that_both_speak() {
         let build = |newest, before, fingerprint| Dialect { levels: Levels([newest, before]), fingerprint };
-        for (one, other, may_talk) in [
-            (build(6, 0, 0), build(7, 1, 0), true),
-            (build(6, 0, 0), build(7, 1, 99), true),
-            (build(7, 1, 99), build(7, 1, 99), true),
-            (build(6, 0, 0), build(8, 1, 0), false),
-            (build(6, 0, 0), build(5, 0, 0), false),
-            (build(6, 0, 0), build(6, 0, 99), false),
-            (build(6, 0, 99), build(7, 1, 99), false),
+        for (theirs, verdict) in [
+            (OF_0B44131A, Ok(())),
+            (build(8, 1, 0), Ok(())),
+            (build(9, 1, 0), Ok(())),
+            (build(9, 1, 99), Ok(())),
+            (build(6, 0, 0), Err(Mismatch::Level(Level(6)))),
+            (build(10, 1, 0), Err(Mismatch::Level(Level(10)))),
+            (build(7, 1, 0), Err(Mismatch::Build)),
+            (build(7, 1, 99), Err(Mismatch::Build)),
+            (build(8, 1, 99), Err(Mismatch::Build)),
         ] {
-            assert_eq!(
-                [one.check(other).is_ok(), other.check(one).is_ok()],
-                [may_talk; 2],
-                "{one:?}, {other:?}"
-            );
+            assert_eq!(theirs.check(), verdict, "{theirs:?}");
         }
+    }
+
+    #[test]
+    fn the_release_before_is_shown_its_own_level_and_fingerprint() {
+        let shown = Dialect::towards(OF_0B44131A.levels);
+        assert_eq!((shown.levels.newest(), shown.fingerprint), (Level(7), OF_0B44131A.fingerprint));
     }
 }

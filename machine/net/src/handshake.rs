@@ -56,10 +56,10 @@ impl From<Mismatch> for HandshakeError {
     }
 }
 
-fn preamble() -> [u8; PREAMBLE_BYTES] {
+fn preamble(levels: Levels) -> [u8; PREAMBLE_BYTES] {
     let mut preamble = [0; PREAMBLE_BYTES];
     preamble[..MAGIC.len()].copy_from_slice(MAGIC);
-    preamble[MAGIC.len()..].copy_from_slice(&Levels::OURS.0);
+    preamble[MAGIC.len()..].copy_from_slice(&levels.0);
     preamble
 }
 
@@ -93,7 +93,7 @@ pub(crate) struct Opened(Box<HandshakeState>);
 impl Opened {
     pub(crate) fn new(key: &Key) -> (Opened, [u8; OPENING_BYTES]) {
         let (mut noise, mut opening) = (noise(key, true), [0; OPENING_BYTES]);
-        opening[..PREAMBLE_BYTES].copy_from_slice(&preamble());
+        opening[..PREAMBLE_BYTES].copy_from_slice(&preamble(Levels::OURS));
         noise.write_message(&[], &mut opening[PREAMBLE_BYTES..]).expect("the opening has room");
         (Opened(Box::new(noise)), opening)
     }
@@ -105,7 +105,7 @@ impl Opened {
         let mut introduction = [0; INTRODUCTION_BYTES];
         self.0.read_message(sealed, &mut introduction).map_err(|_| HandshakeError::WrongKey)?;
         let [boot @ .., a, b, c, d] = introduction;
-        Dialect::ours().check(Dialect { levels, fingerprint: u32::from_le_bytes([a, b, c, d]) })?;
+        Dialect { levels, fingerprint: u32::from_le_bytes([a, b, c, d]) }.check()?;
         Ok((Cipher::new(&self.0.dangerously_get_raw_split().0), Boot(boot)))
     }
 }
@@ -117,9 +117,11 @@ pub(crate) fn answer(
     boot: Boot,
 ) -> ([u8; ANSWER_BYTES], Result<(Cipher, Key), HandshakeError>) {
     let mut answer = [0; ANSWER_BYTES];
-    answer[..PREAMBLE_BYTES].copy_from_slice(&preamble());
-    let introduction = [&boot.0[..], &Dialect::ours().fingerprint.to_le_bytes()].concat();
-    let outcome = after_preamble(opening).and_then(|(_, sealed)| {
+    let opening = after_preamble(opening);
+    let shown = Dialect::towards(opening.as_ref().map_or(Levels::OURS, |&(theirs, _)| theirs));
+    answer[..PREAMBLE_BYTES].copy_from_slice(&preamble(shown.levels));
+    let introduction = [&boot.0[..], &shown.fingerprint.to_le_bytes()].concat();
+    let outcome = opening.and_then(|(_, sealed)| {
         let mut attempts = keys.accepted().iter().filter_map(|key| {
             let mut noise = noise(key, false);
             noise.read_message(sealed, &mut []).ok()?;

@@ -7,7 +7,8 @@ use serde::{Deserialize, Serialize};
 
 /// A set of layouts. A release that changes any layout has a new level.
 ///
-/// 1 and 3: disks that only the crate `larkfs-upgrade` reads. 4: commit ea180212, which called its messages version 5. 6: release 0.2.0. 7: not yet released.
+/// 1 and 3: disks that only the crate `larkfs-upgrade` reads. 4: commit ea180212, which called its messages version 5. 6: release 0.2.0.
+/// 7: commit 0b44131a. 8: not yet released.
 #[derive(Debug, Clone, Copy, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
 pub struct Level(pub u8);
 
@@ -15,8 +16,18 @@ impl Level {
     /// Of a value that names no level. Values of every level since are read where they lie.
     pub const UNMARKED: Level = Level(4);
     /// The lowest that a cluster with this program in it can have.
-    pub const OLDEST_SPOKEN: Level = Level(6);
-    pub const NEWEST: Level = Level(7);
+    pub const OLDEST_SPOKEN: Level = Level(7);
+    pub const NEWEST: Level = Level(8);
+
+    /// What stands beside this level's number on disks and in handshakes.
+    pub fn fingerprints(self) -> Fingerprints {
+        match self {
+            Level::NEWEST => Build::this().fingerprints,
+            // 0b44131a went out with these in it, and refuses every peer and disk of its level that has others.
+            Level(7) => Fingerprints { disk: 0x92_66a3, wire: 0x19_22f4 },
+            _ => Fingerprints::NONE,
+        }
+    }
 }
 
 impl Default for Level {
@@ -31,17 +42,27 @@ impl fmt::Display for Level {
     }
 }
 
-/// What this program was built from. The last crate says so, because a constant here would rebuild all others at each commit.
-///
 /// Until [`Level::NEWEST`] is released, two builds may mean different things by it. Their fingerprints then differ.
+#[derive(Debug, Clone, Copy)]
+pub struct Fingerprints {
+    /// Of the definitions of all that is stored: 24 bits.
+    pub disk: u32,
+    /// Likewise, of all that is sent.
+    pub wire: u32,
+}
+
+impl Fingerprints {
+    /// A level's number says all, once it is released.
+    const NONE: Fingerprints = Fingerprints { disk: 0, wire: 0 };
+}
+
+/// What this program was built from. The last crate says so, because a constant here would rebuild all others at each commit.
 #[derive(Debug, Clone, Copy)]
 pub struct Build {
     /// The release and the commit.
     pub version: &'static str,
-    /// Of the definitions of all that is stored: 24 bits, or zero once the level is released.
-    pub disk_fingerprint: u32,
-    /// Likewise, of all that is sent.
-    pub wire_fingerprint: u32,
+    /// Of [`Level::NEWEST`].
+    pub fingerprints: Fingerprints,
 }
 
 static BUILD: OnceLock<Build> = OnceLock::new();
@@ -53,8 +74,7 @@ impl Build {
     }
 
     pub fn this() -> Build {
-        let in_a_test =
-            Build { version: env!("CARGO_PKG_VERSION"), disk_fingerprint: 0, wire_fingerprint: 0 };
+        let in_a_test = Build { version: env!("CARGO_PKG_VERSION"), fingerprints: Fingerprints::NONE };
         BUILD.get().copied().unwrap_or(in_a_test)
     }
 }
@@ -64,14 +84,13 @@ impl Build {
 pub struct DiskFormat(pub u32);
 
 impl DiskFormat {
-    pub fn of_this_build() -> DiskFormat {
-        DiskFormat(Build::this().disk_fingerprint << u8::BITS | u32::from(Level::NEWEST.0))
+    pub fn of(level: Level) -> DiskFormat {
+        DiskFormat(level.fingerprints().disk << u8::BITS | u32::from(level.0))
     }
 
     /// Whether this build reads such a directory's records as they are.
     pub fn is_readable(self) -> bool {
-        let is_released = self.fingerprint() == 0 && (Level::UNMARKED..Level::NEWEST).contains(&self.level());
-        is_released || self == DiskFormat::of_this_build()
+        (Level::UNMARKED..=Level::NEWEST).contains(&self.level()) && self == DiskFormat::of(self.level())
     }
 
     fn level(self) -> Level {
@@ -87,7 +106,7 @@ impl fmt::Display for DiskFormat {
     fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
         match self.fingerprint() {
             0 => write!(f, "{}", self.level()),
-            fingerprint => write!(f, "{} (unreleased layout {fingerprint:06x})", self.level()),
+            fingerprint => write!(f, "{} (layout {fingerprint:06x})", self.level()),
         }
     }
 }

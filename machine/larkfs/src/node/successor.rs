@@ -49,7 +49,7 @@ impl Predecessor {
         let (cluster_level, address) =
             baton.enter(|parts, _| Some((parts.node.get()?.view().map().level, parts.rpc.address())))?;
         Some(Predecessor {
-            layout: Layout::of_this_build(),
+            layout: Layout::at(cluster_level),
             disk_format: larkfs_upgrade::format_of(disk)?.0,
             cluster_level,
             address,

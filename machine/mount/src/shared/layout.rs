@@ -3,7 +3,7 @@
 use std::io;
 use std::mem::offset_of;
 
-use larkfs_base::Build;
+use larkfs_base::Level;
 use serde::{Deserialize, Serialize};
 use zerocopy::{FromBytes, Immutable, IntoBytes};
 
@@ -28,23 +28,31 @@ const _: () = assert!(
 #[repr(C)]
 pub struct Layout {
     version: u32,
-    /// Unreleased builds may mean different things by a note. This is zero for a release.
+    /// Unreleased builds may mean different things by a note. See [`Level::fingerprints`].
     fingerprint: u32,
 }
 
 impl Layout {
-    pub fn of_this_build() -> Layout {
-        Layout { version: VERSION, fingerprint: Build::this().wire_fingerprint }
+    /// In a cluster of this level, whose notes hold nothing of a later one.
+    pub fn at(level: Level) -> Layout {
+        Layout { version: VERSION, fingerprint: level.fingerprints().wire }
+    }
+
+    /// What the memory says, so that the release before can take the mount back. Once the level has risen, that one refuses
+    /// the data directory.
+    pub(super) fn stamped() -> Layout {
+        Layout::at(Level::OLDEST_SPOKEN)
     }
 
     /// Fails unless this build can take over a mount that has this layout.
     pub fn check(self) -> io::Result<()> {
-        let (Layout { version, fingerprint }, own) = (self, Layout::of_this_build().fingerprint);
+        let Layout { version, fingerprint } = self;
+        let [older, own] = [Level::OLDEST_SPOKEN, Level::NEWEST].map(|level| level.fingerprints().wire);
         if version != VERSION {
             Err(io::Error::other(format!(
                 "the mount has layout {version}, and this program knows only {VERSION}"
             )))
-        } else if fingerprint != own && fingerprint != 0 && own != 0 {
+        } else if ![0, older, own].contains(&fingerprint) && own != 0 {
             Err(io::Error::other("the mount is that of an unreleased build with other formats"))
         } else {
             Ok(())

@@ -49,7 +49,7 @@ impl Identity {
         let disk = host.machine().disk();
         let found = host.blocking(Lane::Upkeep, move || Identity::read_from(&*disk)).await?;
         let Some((identity, format)) = found else { return Ok(None) };
-        if ![Level::OLDEST_SPOKEN, Level::NEWEST].map(format_of).contains(&format) {
+        if ![Level::OLDEST_SPOKEN, Level::NEWEST].map(DiskFormat::of).contains(&format) {
             identity.write(host).await?;
         }
         Ok(Some(identity))
@@ -69,10 +69,11 @@ impl Identity {
     pub async fn write_at(&self, host: &Host, level: Level) -> io::Result<()> {
         let (disk, mut raw) = (host.machine().disk(), self.raw());
         let write = move || {
-            let is_older =
-                |found: Option<RawIdentity>| found.is_none_or(|it| it.format != DiskFormat::of_this_build());
+            let is_older = |found: Option<RawIdentity>| {
+                found.is_none_or(|it| it.format != DiskFormat::of(Level::NEWEST))
+            };
             if level < Level::NEWEST && RawIdentity::read(&*disk).is_ok_and(is_older) {
-                raw.format = format_of(Level::OLDEST_SPOKEN);
+                raw.format = DiskFormat::of(Level::OLDEST_SPOKEN);
             }
             raw.write(&*disk)
         };
@@ -80,13 +81,8 @@ impl Identity {
     }
 
     fn raw(&self) -> RawIdentity {
-        RawIdentity { format: DiskFormat::of_this_build(), fields: codec::encode(self) }
+        RawIdentity { format: DiskFormat::of(Level::NEWEST), fields: codec::encode(self) }
     }
-}
-
-/// A level before the newest has been released, and so has no fingerprint.
-fn format_of(level: Level) -> DiskFormat {
-    if level == Level::NEWEST { DiskFormat::of_this_build() } else { DiskFormat(level.0.into()) }
 }
 
 /// The file's record, in any format. These calls block.
