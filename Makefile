@@ -1,7 +1,7 @@
 # `make demo` and `make test` first install whatever is missing.
 export PATH := $(HOME)/.cargo/bin:$(PATH)
 
-.PHONY: audit build deb demo demo-down dist lint setup test test-long test-new-mount test-package test-stalls
+.PHONY: audit build deb demo demo-down dist lint setup test test-long test-package test-stalls
 
 build: setup
 	cargo build --release --workspace
@@ -33,11 +33,6 @@ demo-down:
 test: lint
 	scripts/test
 
-# The suites that start real nodes, on the new mount, and those that only it can pass.
-test-new-mount:
-	@scripts/setup tests
-	LARKFS_NEW_MOUNT=true scripts/test
-
 # A million fsx operations, a million names in one directory, Blender, the larger models, the slow drills, and ten
 # million calls that are compared with a local directory.
 # This turns on the tests that are marked `ignore`. They are off because they take long: the ten million calls alone
@@ -47,7 +42,7 @@ test-long: test-package
 	@scripts/setup long-tests
 	cargo build --release --workspace
 	cargo test --release -p larkfs-posix -- --ignored --nocapture
-	cargo test --release -p larkfs-client --test client -- --ignored
+	cargo test --release -p larkfs-fs --test fs -- --ignored
 	STORM_SECONDS=60 cargo test --release -p larkfs-posix --test scenarios storm -- --nocapture
 	cargo test --release -p larkfs-model -- --ignored --nocapture
 	cargo test --release -p larkfs-lab --test check -- --ignored
@@ -72,7 +67,7 @@ test-package: dist build
 	packaging/test "$$(packaging/build-deb target/dist/larkfs target)"
 	packaging/samba/tests/gateways "$$(packaging/build-deb target/dist/larkfs target)"
 	packaging/test "$$(packaging/build-rpm "$$(packaging/build-deb target/dist/larkfs target)" target)"
-	target/tools/smb/bin/python lab/bugs/run --packages -j 1 --programs target/release
+	target/tools/smb/bin/python lab/bugs/run --needing packages -j 1 --programs target/release
 
 lint:
 	@scripts/setup tests

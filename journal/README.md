@@ -117,7 +117,6 @@ Its code has been deleted. These entries still say much about Linux.
 - [fixed-cases.md](fixed-cases.md): Which of the 386 cases that the old mount passed still pass, and why the others do not.
 - [tests-that-can-fail.md](tests-that-can-fail.md): Five planted bugs were missed on the new mount, and one open bug had gone unnoticed. What became of the cases marked `race`.
 - [switching.md](switching.md): The switch has twice been made and taken back. One revert makes it again, once the gate is passed.
-- [new-mount-issues.md](new-mount-issues.md): Its known issues, a row for each.
 - [retired-cases.md](retired-cases.md): The cases that go at the switch, each with its reason.
 - [write-tokens.md](write-tokens.md): One machine writes a file at a time, and a late write is refused by the version on which it was made.
 - [holes-and-padding.md](holes-and-padding.md): A call goes on working on the pages after its answer. New holes stay hidden until then.

@@ -76,7 +76,7 @@ These stood in the way of the next attempt.
 - A moved directory is sometimes found in the wrong place (seed 17090005). The cause is not known.
 - One hang (seed 16311020) and two rounds with `SIGBUS` have not been traced. Their likely causes have been removed, and the 30 rounds since are too few to tell.
 - `msync` has given `EIO` on a healthy node ([the outside check](promise-checks.md)).
-- [W52](new-mount-issues.md) is a new kind of wrong answer, which the contract does not allow. W10's `SIGBUS` is not accepted either, since it needs no fault.
+- W52 is a new kind of wrong answer, which the contract does not allow. W10's `SIGBUS` is not accepted either, since it needs no fault.
 
 ### What it found
 Run the stress with `LARKFS_NEW_MOUNT=true STRESS_SEED=N STRESS_SECONDS=60 cargo test --workspace --test new_mount no_look`. A seed fixes the changes, but not the timing. No seed was run twice. A fifth of the rounds had no faults.

@@ -37,7 +37,7 @@ The next attempt should go further that way, before it adds another rule to `set
 
 ## What to do when it is made again
 - Level 6 is released with the old client's requests. A node of the next release must answer them until the level rises, so the managers' part of the deletion has to wait for one release.
-- Take the table of known issues from [new-mount-issues.md](new-mount-issues.md), and add `larkfs restart` and the need for `/var/tmp` to the manual.
+- Take the table of known issues from `new-mount-issues.md`, and add `larkfs restart` and the need for `/var/tmp` to the manual.
 
 ## Wrong guesses
 - **That a short copy under load was a race.** The host had 200 mounts, and Linux allows a user 128 fanotify groups. The others ran with no bar, and only their logs said so.

@@ -8,7 +8,7 @@ from pathlib import Path
 sys.dont_write_bytecode = True
 sys.path.insert(0, os.path.dirname(os.path.abspath(__file__)) + "/../bugs/scripts")
 from addressed import Addressed
-from common import IS_NEW_MOUNT, Cluster, brief, each, fill, read_back, run, say
+from common import Cluster, brief, each, fill, read_back, run, say
 
 SEED, SECONDS = int(sys.argv[1]), float(sys.argv[2])
 LIBC, long, now, rng = ctypes.CDLL(None, use_errno=True), ctypes.c_long, time.monotonic, random.Random(SEED)
@@ -374,9 +374,7 @@ def handoffs():
                 folder = f"{c.dirs[random.choice(nodes)]}/{draft[0]}"
                 random.choice([os.stat, lambda it: os.chmod(it, 0o640), lambda it: os.setxattr(it, "user.a", b"a"), lambda it: Path(it).read_bytes(), *[str] * 4])(f"{folder}/in/draft")
                 answer, old = outcome(ways[draft[2]], folder), folder + ".out" * (draft[2] == "rename further up") + "/old"
-                if not IS_NEW_MOUNT:
-                    old = folder + names[draft[2]]
-                elif draft[2] != "rename over":  # a free name is never refused, and must not let a part replace a saved file
+                if draft[2] != "rename over":  # a free name is never refused, and must not let a part replace a saved file
                     answer = outcome(os.rename, folder + names[draft[2]], old) if answer == "ok" else f"{answer} FOR A FREE NAME"
                 return answer if answer != "ok" else "whole" if Path(old).read_bytes() == data else "PART"
 
@@ -941,7 +939,7 @@ def long_reads():
 
 
 def late_stores():
-    """Jobs with unsaved stores are killed on a node that is away, and their files are saved again in place with the old bytes (L23). Jobs that live keep their stores. On the new mount they may fail instead, if another machine has written their file."""
+    """Jobs with unsaved stores are killed on a node that is away, and their files are saved again in place with the old bytes (L23). Jobs that live keep their stores. They may fail instead, if another machine has written their file."""
     with cluster(5, "--capacity", "256MiB") as c:
         end, turn, landed, lost, errors = now() + SECONDS, 0, [], [], []
 
@@ -967,7 +965,7 @@ def late_stores():
             for name, (data, fate, _) in files.items():
                 found = Path(c.dirs[third], name).read_bytes()
                 landed += [(name, how)] * (fate == "killed" and found != data)
-                errors += [(name, how)] * ((fate == "lives" if IS_NEW_MOUNT else fate != "killed") and jobs[name].returncode != 0)
+                errors += [(name, how)] * (fate == "lives" and jobs[name].returncode != 0)
                 lost += [(name, how)] * (fate != "killed" and jobs[name].returncode == 0 and found != data[:100] + b"k" * 100 + data[200:-100] + b"k" * 100)
         check(f"U10 D55 {6 * turn} saves over a killed job's stores", not landed, landed)
         check(f"D12 {6 * turn} live jobs' stores", not lost, lost), check("D45 and they got no error", not errors, errors)

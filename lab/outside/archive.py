@@ -234,8 +234,7 @@ def live(rounds: int) -> None:
         check_restore(*chance.choice([*snapshots.items()]), *chance.sample(range(NODES), 2))
         if turn % 3 == 0:
             check_quota(node, victim)
-        # Only the new mount has `.snapshot`.
-        for name, wanted in snapshots.items() if os.environ.get("LARKFS_NEW_MOUNT") == "true" else ():
+        for name, wanted in snapshots.items():
             compare(f"snapshot {name}", wanted, describe(mount(victim) / "top/.snapshot" / name))
         assert not os.listdir(home / "bait"), "a command has followed a symbolic link"
     run("larkfs", "backup", "--verify", backup, mount(0))

@@ -45,7 +45,7 @@ def ends(slot, turn):
 def pieces(slot, turn):
     """Where a reader may find a round ended. Linux passes on by itself the part of a buffered write that fills its first page."""
     marks = ends(slot, turn)
-    splits = [start + -start % 4096 for start in marks] if os.environ.get("LARKFS_NEW_MOUNT") == "true" else []
+    splits = [start + -start % 4096 for start in marks]
     return sorted({*marks, *(it for it in splits if it < marks[-1])})
 
 
@@ -576,8 +576,7 @@ class Gust(Worker):
                     self.lie_in_wait()
                     proof = now()
                     self.call(pread, fd, size, start)
-                    if os.environ.get("LARKFS_NEW_MOUNT") == "true":
-                        self.call(os.pwrite, fd, bytes(1), start), self.call(os.fsync, fd)
+                    self.call(os.pwrite, fd, bytes(1), start), self.call(os.fsync, fd)
                     record["until"] = proof
                     self.call(fcntl.lockf, fd, fcntl.LOCK_UN, size, start)
                 except BlockingIOError:

@@ -5,7 +5,6 @@
 
 Every call goes into OUT/history.jsonl, which is judged at the end. Exits with 1 if a look or a snapshot is old or
 wrong, a save or a count is lost, or a call fails although its node was neither stopped nor killed.
-Only the new mount has restarts in place, and working directories that outlive their node.
 """
 
 import collections
@@ -27,7 +26,7 @@ from typing import Any
 
 sys.dont_write_bytecode = True
 sys.path += [str(Path(__file__).resolve().parents[1] / it) for it in ("bugs/scripts", "posix/scenarios")]
-from common import IS_NEW_MOUNT, Cluster, each, run, say  # noqa: E402
+from common import Cluster, each, run, say  # noqa: E402
 from mappings import Mapping  # noqa: E402
 
 Record = dict[str, Any]
@@ -40,7 +39,7 @@ STRIP_BYTES, SCENE_STRIPS, LINE_BYTES = 6000, 40, 700
 SHUT_DOWN, WITHOUT_FLUSH = 0x8004587D, 2
 PATIENCE_SECONDS = 120
 RESTARTS = ["restart", "service_restart", *["death_amid_a_restart"] * 3]
-EVENTS = ["crash", "night", "waves", "power", *RESTARTS * IS_NEW_MOUNT]
+EVENTS = ["crash", "night", "waves", "power", *RESTARTS]
 chance, out, now = random.Random(int(sys.argv[1])), Path(sys.argv[2]).resolve(), time.monotonic
 forks = multiprocessing.get_context("fork")
 is_over = forks.RawValue("b")
@@ -161,9 +160,6 @@ class Program:
         os.setuid(user)
         for number in itertools.takewhile(lambda _: not is_over.value, itertools.count(2)):
             try:
-                if not IS_NEW_MOUNT:
-                    with self.call("enter"):
-                        os.chdir(top)
                 step(self, number)
             except OSError:
                 while self.mappings:
@@ -190,9 +186,7 @@ class Operator:
 
     def start(self, nodes: list[int]) -> None:
         for node in chance.sample(nodes, len(nodes)):
-            # The last node reads the snapshots, and only the new mount has `.snapshot`.
-            env = {"LARKFS_NEW_MOUNT": "true"} if node == CACHES[-1] else {}
-            self.cluster.start(node, env=env, options=["--role", "cache" if node in CACHES else "store"])
+            self.cluster.start(node, options=["--role", "cache" if node in CACHES else "store"])
         assert self.cluster.wait(lambda: all(map(self.cluster.is_mounted, nodes))), f"{nodes} did not all mount"
 
     @contextlib.contextmanager

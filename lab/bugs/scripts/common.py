@@ -4,8 +4,6 @@ from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
 
 BEGAN = time.time()
-# It stays while its node is down, and the next node takes it over.
-IS_NEW_MOUNT = os.environ.get("LARKFS_NEW_MOUNT") == "true"
 MNT_FORCE, MNT_DETACH = 1, 2
 EXT4 = ["mkfs.ext4", "-q", "-N1024", "-b4096", "-Elazy_journal_init=1"]
 
@@ -108,8 +106,6 @@ class Cluster:
         """The group that a node runs in, if it is not this process's."""
 
     def start(self, index, is_first=False, data="data", env=None, options=()):
-        if not IS_NEW_MOUNT:
-            run("umount", "-l", "-c", self.mounts[index])
         seeds = ",".join(f"{self.net}.{other + 1}:7400" for other in range(min(self.count, 3)) if other != index)
         words = [self.binary, "node", "--data", self.disk(index) / data, "--listen", f"{self.net}.{index + 1}:7400",
                  "--key-file", self.home / "key", "--mount", self.mounts[index], "--name", f"node-{index}",
@@ -124,14 +120,14 @@ class Cluster:
         return [self.processes[index].wait() for index in indexes]
 
     def contest_locks(self):
-        """The new mount keeps its locks through a restart, unless another machine takes them meanwhile."""
-        for path in filter(Path.is_file, Path(self.mounts[1]).iterdir()) if IS_NEW_MOUNT else ():
+        """A node keeps its locks through a restart, unless another machine takes them meanwhile."""
+        for path in filter(Path.is_file, Path(self.mounts[1]).iterdir()):
             with open(path, "r+") as file:
                 fcntl.flock(file, fcntl.LOCK_EX), fcntl.lockf(file, fcntl.LOCK_EX)
 
     def is_mounted(self, index):
         is_listed = f" {self.mounts[index]} fuse.larkfs " in Path("/proc/self/mounts").read_text()
-        return is_listed and (not IS_NEW_MOUNT or run("stat", "-f", self.mounts[index], limit=3)[0] == 0)
+        return is_listed and run("stat", "-f", self.mounts[index], limit=3)[0] == 0
 
     def status(self, index=0):
         return status(self.binary, self.mounts[index])

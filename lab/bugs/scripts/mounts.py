@@ -1,4 +1,4 @@
-"""What the reproductions of the second mount share."""
+"""What the reproductions in `newmount` share."""
 
 import errno
 import os
@@ -45,9 +45,7 @@ def open_to_users(cluster):
 
 
 class Mixed(Cluster):
-    """`kinds` has a letter for each node: `n` for the second mount, and `d` for the default one.
-
-    The latter run the program that `DEFAULT_MOUNTS_LARKFS` names, if any, such as that of an earlier release."""
+    """`kinds` has a letter for each node: `n` for this program, `d` for `RELEASED_LARKFS` on its default mount."""
 
     kinds = ""
 
@@ -56,13 +54,13 @@ class Mixed(Cluster):
         super().up(max(founder, self.kinds.find("d")))
 
     def start(self, index, is_first=False, **more):
-        import common
-
-        common.IS_NEW_MOUNT = self.kinds[index] == "n"
         own = self.binary
-        self.binary = own if common.IS_NEW_MOUNT else os.environ.get("DEFAULT_MOUNTS_LARKFS", own)
-        super().start(index, is_first, env={"LARKFS_NEW_MOUNT": str(common.IS_NEW_MOUNT).lower()}, **more)
-        common.IS_NEW_MOUNT, self.binary = True, own
+        if self.kinds[index] == "d":
+            self.binary = os.environ["RELEASED_LARKFS"]
+            # That mount ends with its node.
+            run("umount", "-l", "-c", self.mounts[index])
+        super().start(index, is_first, **more)
+        self.binary = own
 
 
 def judge(case, count, *options, kind=Cluster):

@@ -23,5 +23,5 @@ pub use cluster::{Cluster, MAX_NODES, Options};
 pub use error::{Error, Result};
 pub use network::{Cut, Direction, Link, Packets, Traffic};
 pub use node::{Node, Scope};
-pub use skips::{has_root, is_new_mount, is_new_mount_on, skip};
+pub use skips::{has_root, skip};
 pub use volume::Volume;

@@ -37,7 +37,7 @@ pub enum Scope {
     NodeOnly,
     /// Also its children, such as the one that guards its mount.
     WithGuard,
-    /// Also the new mount's keeper, which is no child of the node. That leaves nothing to empty the kernel's caches.
+    /// Also the mount's keeper, which is no child of the node. That leaves nothing to empty the kernel's caches.
     WithKeeper,
 }
 
@@ -201,13 +201,9 @@ impl Node<'_> {
         self.spawn(&seeds.take(MAX_SEEDS).collect::<Vec<_>>(), options)
     }
 
-    /// The new mount stays, with its keeper, for the next node to take over.
+    /// The mount stays, with its keeper, for the next node to take over.
     pub(crate) fn clear(&self) -> Result<()> {
-        if crate::is_new_mount_on(self.index) {
-            return self.kill(Scope::NodeOnly);
-        }
-        self.kill(Scope::WithGuard)?;
-        self.unmount()
+        self.kill(Scope::NodeOnly)
     }
 
     /// With no seeds, founds the cluster.
@@ -237,7 +233,6 @@ impl Node<'_> {
         }
         command.args(self.zone().map(|zone| format!("--zone=zone-{zone}")));
         command.env("LARKFS_NAME", format!("node-{}", self.index));
-        command.env("LARKFS_NEW_MOUNT", crate::is_new_mount_on(self.index).to_string());
         command.args(&self.cluster.plan.node_args).args(options).current_dir(self.dir()).process_group(0);
         command.stdin(Stdio::null()).stdout(log.try_clone().at(&self.dir())?).stderr(log);
         let mut child = command.spawn().at(self.cluster.binary())?;
@@ -249,13 +244,10 @@ impl Node<'_> {
 
     pub fn wait_mounted(&self) -> Result<()> {
         self.wait_for("mount", || Ok(Poll::when(self.has_mount("fuse.larkfs "), "it is not mounted")))?;
-        if crate::is_new_mount_on(self.index) {
-            // It is mounted while its node is down too. The kernel never answers `statfs` by itself.
-            self.wait_for("answer", || {
-                run_with(Command::new("stat").arg("-f").arg(self.mount()), "", PROBE_LIMIT)
-                    .map(|_| Poll::Ready)
-            })?;
-        }
+        // It is mounted while its node is down too. The kernel never answers `statfs` by itself.
+        self.wait_for("answer", || {
+            run_with(Command::new("stat").arg("-f").arg(self.mount()), "", PROBE_LIMIT).map(|_| Poll::Ready)
+        })?;
         self.processes(Scope::WithGuard).map(drop)
     }
 
@@ -379,12 +371,9 @@ impl Node<'_> {
     }
 
     fn end(&self, scope: Scope, signal: Signal) -> Result<()> {
-        let mut processes = self.processes(scope)?;
-        processes.iter().for_each(|process| process.signal(signal));
-        if crate::is_new_mount_on(self.index) {
-            // A child may be behind a program's call, which waits for the next node.
-            processes = self.processes(Scope::NodeOnly)?;
-        }
+        self.processes(scope)?.iter().for_each(|process| process.signal(signal));
+        // A child may be behind a program's call, which waits for the next node.
+        let processes = self.processes(Scope::NodeOnly)?;
         wait(&format!("node {} to exit", self.index), EXIT_LIMIT, || {
             Ok(Poll::when(!processes.iter().any(|process| process.is_alive()), "it is still there"))
         })

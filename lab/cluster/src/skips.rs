@@ -19,14 +19,3 @@ pub fn has_root() -> bool {
     }
     is_root
 }
-
-/// Whether nodes, which inherit this process's environment, use the new mount.
-pub fn is_new_mount() -> bool {
-    std::env::var("LARKFS_NEW_MOUNT").is_ok_and(|it| it == "true")
-}
-
-/// With `LARKFS_MIXED_MOUNTS=true` too, every second node has the default mount.
-pub fn is_new_mount_on(node: usize) -> bool {
-    is_new_mount()
-        && (node.is_multiple_of(2) || std::env::var("LARKFS_MIXED_MOUNTS").as_deref() != Ok("true"))
-}

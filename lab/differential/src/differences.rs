@@ -269,7 +269,7 @@ pub fn delays(
         Call::Rename { .. } => {
             state.oracle.tree_of(ino).any(has_absent_writer).then_some(Difference::WriterIsAway)
         }
-        Call::WorkingDirectory if larkfs_cluster::is_new_mount() => {
+        Call::WorkingDirectory => {
             let absence = state.absences.get(&own.node).filter(|it| it.lingers_at(asked_at));
             absence.map(|_| Difference::WorkingDirectoryAfterPause)
         }
@@ -389,7 +389,7 @@ fn saves(state: &State, reader: Node, ino: Ino, range: Range<u64>) -> Vec<Prepar
     for (&program, holdings) in state.programs.iter().filter(|(_, holdings)| holdings.node != reader) {
         // An absent node's writes fail if another changes any part of their file.
         let is_away = state.absences.get(&holdings.node).is_some_and(|it| it.lasts_at(Instant::now()));
-        let matters = |written| overlaps(written) || is_away && larkfs_cluster::is_new_mount();
+        let matters = |written| overlaps(written) || is_away;
         for (&fd, descriptor) in &holdings.descriptors {
             if descriptor.inode.ino == ino && descriptor.unsaved.iter().any(matters) {
                 saves.push(Preparation { reason: Difference::UnsavedWrites, program, call: Call::Sync(fd) });

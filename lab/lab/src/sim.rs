@@ -77,12 +77,8 @@ pub struct Sim {
     /// Mangle messages, and check only that no node panics
     #[arg(long)]
     fuzz: bool,
-    // It is off for as long as the old mount is the default (journal/new-mount-in-the-simulator.md).
-    /// Run the new mount's client
-    #[arg(long)]
-    new_mount: bool,
     // It is off because a client by itself must keep stricter promises (journal/new-mount-in-the-simulator.md).
-    /// Run the whole new mount, under a model of Linux and its caches
+    /// Run the whole mount, under a model of Linux and its caches
     #[arg(long)]
     kernel: bool,
     /// Stop once this many seeds have failed
@@ -108,7 +104,7 @@ impl Sim {
             let mut drawn =
                 Scenario { fuzzed: self.fuzz, heavy: self.heavy, zones: self.zones, ..Scenario::draw(seed) };
             drawn.snapshots = self.snapshots;
-            (drawn.kernel, drawn.plan.new_mount) = (self.kernel, self.new_mount || self.kernel);
+            drawn.kernel = self.kernel;
             let drawn = if self.retire { drawn.with_retirement() } else { drawn };
             let drawn = if self.disaster { drawn.with_disaster() } else { drawn };
             let late = self.stragglers.map(Duration::from_millis);

@@ -9,13 +9,8 @@ use larkfs_check::{Call, Fault, Line, Recording, Reply};
 static ONE_AT_A_TIME: Mutex<()> = Mutex::new(());
 
 fn drill(faults: &str, options: &[&str]) -> String {
-    drill_with(&[], faults, options)
-}
-
-fn drill_with(switches: &[&str], faults: &str, options: &[&str]) -> String {
     let _turn = ONE_AT_A_TIME.lock();
     let mut check = Command::new(env!("CARGO_BIN_EXE_larkfs-lab"));
-    check.envs(switches.iter().map(|name| (name, "true")));
     check.args(["check", "--workers=2", "--pause-ms=30", "--faults", faults]).args(options);
     let output = check.output().unwrap();
     let [report, faults] = [&output.stdout, &output.stderr].map(|bytes| String::from_utf8_lossy(bytes));
@@ -36,13 +31,6 @@ fn may(command: &[&str], what: &str) -> bool {
 #[test]
 fn nodes_that_are_killed_stopped_or_paused_break_no_promise() {
     drill("kill,kill-leader,clean-stop,pause,suspend,two-down,three-down,kill-all", &[]);
-}
-
-#[test]
-fn a_cluster_with_both_mounts_breaks_no_promise() {
-    if larkfs_cluster::has_root() {
-        drill_with(&["LARKFS_NEW_MOUNT", "LARKFS_MIXED_MOUNTS"], "calm,kill,clean-stop,pause", &[]);
-    }
 }
 
 #[test]

@@ -13,7 +13,7 @@ from scenario import *
 RWF_NOAPPEND = 0x20
 MIB = 1 << 20
 # The node may not learn their flags, and so refuses one that is aimed at an end which another machine has just moved.
-UNSEEN_WRITES = ASYNCHRONOUS_WRITES if IS_NEW_MOUNT else [ring_write]
+UNSEEN_WRITES = ASYNCHRONOUS_WRITES
 
 
 def plain_write(descriptor, data, offset, flags=0):
@@ -215,7 +215,7 @@ def a_write_goes_where_its_flags_say_or_nowhere_after_a_resize(a, b, *_):
     writes = [mixed_aio_write if it == aio_write else it for it in ASYNCHRONOUS_WRITES]
     for write, (mode, flags, resize, if_refused, wanted), is_paused in itertools.product(writes, shapes, [False, True]):
         # Such a write, at the very end that a paused node has missed, cannot be told from an append (L8).
-        if is_paused and (write != ring_write or flags == RWF_NOAPPEND and IS_NEW_MOUNT):
+        if is_paused and (write != ring_write or flags == RWF_NOAPPEND):
             continue
         with descriptor(b / "f", os.O_TRUNC | mode) as file:
             os.write(file, b"one "), os.fsync(file)
@@ -225,8 +225,7 @@ def a_write_goes_where_its_flags_say_or_nowhere_after_a_resize(a, b, *_):
             except OSError as refusal:
                 error = refusal
             if error:
-                # The old mount cannot tell a plain write from the appends in its batch.
-                may_be_refused = is_paused and not mode if IS_NEW_MOUNT else flags or write == mixed_aio_write
+                may_be_refused = is_paused and not mode
                 assert error.errno in (errno.EAGAIN, errno.EOPNOTSUPP) and may_be_refused, error
                 equal((a / "f").read_bytes(), if_refused)
                 if flags == RWF_NOAPPEND:
@@ -295,7 +294,7 @@ def an_append_of_many_parts_stays_whole(a, b, c, *_):
     equal(sorted((c / "f").read_bytes().split(b"\n")[:-1]), sorted(expected))
 
 
-@new_mount_scenario
+@root_scenario
 def so_does_one_whose_first_piece_waits_long_for_a_third_machine(a, b, c, *_):
     for write in HOLDABLE_WRITES[:1]:
         (a / "f").write_bytes(b"..")
@@ -336,10 +335,9 @@ def a_write_that_is_not_to_append_does_not(a, b, *_):
     for write in ALL_WRITES * HAS_NOAPPEND:
         with descriptor(a / "f", os.O_TRUNC | os.O_APPEND) as file:
             os.write(file, b"count=0 record")
-            with contextlib.nullcontext() if write != ring_write or IS_NEW_MOUNT else fails("ENOTSUP", "EOPNOTSUPP"):
-                write(file, b"count=1", 0, RWF_NOAPPEND)
+            write(file, b"count=1", 0, RWF_NOAPPEND)
             os.write(file, b".")
-        equal((b / "f").read_bytes(), b"count=%d record." % (write != ring_write or IS_NEW_MOUNT))
+        equal((b / "f").read_bytes(), b"count=1 record.")
 
 
 @scenario
@@ -350,7 +348,7 @@ def an_append_leaves_its_descriptor_behind_other_machines_saves(a, b, *_):
         equal(os.lseek(file, 0, os.SEEK_CUR), 1010)
 
 
-@new_mount_scenario
+@root_scenario
 def a_program_that_opens_a_busy_log_through_its_ring_reads_on_from_its_position(a, b, *_):
     with descriptor(a / "f", os.O_APPEND) as log:
         os.write(log, b"one two "), os.fsync(log), os.write(log, b"three ")
@@ -362,7 +360,7 @@ def a_program_that_opens_a_busy_log_through_its_ring_reads_on_from_its_position(
             equal([word.raw for word in words], [b"one ", b"two "])
 
 
-@new_mount_scenario
+@root_scenario
 def a_cached_reader_sees_whole_records_while_its_machine_and_another_append(a, b, *_):
     def keep_appending(dir):
         with descriptor(dir / "f", os.O_APPEND) as log:
@@ -383,7 +381,7 @@ def a_cached_reader_sees_whole_records_while_its_machine_and_another_append(a, b
         equal(seen + log.read(), (b / "f").read_bytes())
 
 
-@new_mount_scenario
+@root_scenario
 def an_append_that_spans_a_pause_leaves_the_kernel_no_size_within_a_record(a, b, *_):
     def size_after_append(reader, writer):
         os.write(writer, b"x" * 999 + b"\n")

@@ -91,7 +91,7 @@ def an_unwritten_store_does_not_undo_the_rest_of_another_nodes_save(a, b, c, *_)
 
     for change in overwrite, overwrite_while_paused, empty_and_lengthen, lambda path: save(path, b"N" * 8192):
         (a / "f").write_bytes(b"o" * 8192)
-        outcome = fails("EIO") if IS_NEW_MOUNT and change is overwrite_while_paused else contextlib.nullcontext()
+        outcome = fails("EIO") if change is overwrite_while_paused else contextlib.nullcontext()
         with outcome, opened(b / "f") as file, mmap.mmap(file.fileno(), 0) as map:
             map[1] = map[4000] = ord("s")
             change(a / "f")
@@ -254,27 +254,6 @@ def an_open_file_outlives_its_name(a, b, *_):
             os.fsync(file.fileno())
             equal(file.read(), data + b"more")
     equal(os.listdir(b), ["replaced"])
-
-
-@scenario
-def one_read_of_up_to_1020_kib_sees_one_version(a, b, *_):
-    """The kernel passes on at most 256 pages of the caller's buffer at a time, and a buffer may start inside a page."""
-    size = 1020 * 1024
-    (a / "f").write_bytes(b"0" * size)
-
-    def write():
-        with opened(a / "f") as file:
-            for number in range(1, 100):
-                os.pwrite(file.fileno(), b"%08d" % number, 0)
-                os.pwrite(file.fileno(), b"%08d" % number, size - 8)
-                os.fsync(file.fileno())
-
-    buffer, writer = memoryview(mmap.mmap(-1, MIB))[4095:][:size], start(write)
-    with opened(b / "f", "rb") as file:
-        while writer.is_alive():
-            os.preadv(file.fileno(), [buffer], 0)
-            assert bytes(buffer[-8:]) <= bytes(buffer[:8]), "a later write shows without an earlier one"
-    finish(writer)
 
 
 @scenario

@@ -27,8 +27,7 @@ def blocks_or_is_fresh(prepare, look, change, by):
         assert not stale.wait(1)
     process.join()
     assert not stale.is_set()
-    if by == "pause" or IS_NEW_MOUNT:
-        assert fresh.is_set(), f"the program ended with {process.exitcode}"
+    assert fresh.is_set(), f"the program ended with {process.exitcode}"
 
 
 def mapped(path):
@@ -47,22 +46,11 @@ def the_guard_drops_the_pages_of_a_stopped_or_dead_node(a, b, *_):
 
 @scenario
 def a_dead_node_does_not_say_that_a_file_has_ended(a, b, *_):
-    if IS_NEW_MOUNT:
-        # It waits for the next node.
-        for end in 0, 5000:
-            (a / "log").write_bytes(b"1" * end)
-            look, change = lambda file: sent(file, end) == b"2", lambda: save(a / "log", b"2", end)
-            blocks_or_is_fresh(lambda: opened(b / "log", "rb"), look, change, "kill")
-        return
-    (a / "empty").touch()
-    (a / "log").write_bytes(b"1" * 5000)
-    with opened(b / "empty", "rb") as empty, opened(b / "log", "rb") as log, down(1, by="kill"):
-        for name, file, end in (("empty", empty, 0), ("log", log, 5000)):
-            save(a / name, b"2", end)
-            with fails("ENOTCONN", "EIO", "ECONNABORTED"):
-                sent(file, end)
-        with contextlib.suppress(OSError), empty, log:
-            pass
+    # It waits for the next node.
+    for end in 0, 5000:
+        (a / "log").write_bytes(b"1" * end)
+        look, change = lambda file: sent(file, end) == b"2", lambda: save(a / "log", b"2", end)
+        blocks_or_is_fresh(lambda: opened(b / "log", "rb"), look, change, "kill")
 
 
 @scenario
@@ -112,17 +100,6 @@ def growth_is_followed_through_a_failover_and_into_a_new_lease(a, b, *_):
 
 
 @scenario
-def a_guard_that_is_killed_is_replaced(a, b, *_):
-    (a / "f").write_bytes(b"1")
-    map = mapped(b / "f")
-    (guard,) = children_of(fault("none", 1))
-    os.kill(guard, signal.SIGKILL)
-    save(a / "f", b"2")
-    equal(map[0], ord("2"))
-    map.close()
-
-
-@scenario
 def a_node_that_is_stopped_in_mid_reply_shows_no_stale_size(a, b, *_):
     (a / "f").touch()
     saved, done = multiprocessing.RawValue("i", 0), Event()
@@ -145,10 +122,8 @@ def a_node_that_is_stopped_in_mid_reply_shows_no_stale_size(a, b, *_):
 
 @root_scenario
 def a_reply_that_is_written_after_the_lease_has_ended_is_not_kept(a, b, *_):
-    # Only the reply to a seek sets a timer, so that is where to stop the node.
-    timer_settime = {"x86_64": "223"}.get(os.uname().machine, "110")
-    # The new mount sets none, and is stopped in any reply.
-    replying = {"x86_64": "20"}.get(os.uname().machine, "66") if IS_NEW_MOUNT else timer_settime
+    # The node is stopped in any reply.
+    replying = {"x86_64": "20"}.get(os.uname().machine, "66")
     names = [str(number) for number in range(300)]
     (a / "f").touch()
     for name in names:

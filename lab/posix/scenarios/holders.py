@@ -47,9 +47,9 @@ def holding_shells(dir):
 
 
 def restart_and_lose(dir, locks):
-    """The new mount keeps locks through a restart, unless another machine takes them. Each is a name and a family."""
+    """A node keeps locks through a restart, unless another machine takes them. Each is a name and a family."""
     with down(0):
-        for name, family in locks if IS_NEW_MOUNT else ():
+        for name, family in locks:
             eventually(lambda: is_free(dir / name, family))
 
 

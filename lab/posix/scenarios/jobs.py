@@ -182,7 +182,7 @@ def insist(role, node, dir):
         try:
             count = os.pwrite(file, b"\1" * CELL_BYTES, turn * CELL_BYTES)
             # As on a local disk, the room may end after the first page, which Linux sends by itself.
-            assert count == CELL_BYTES or IS_NEW_MOUNT and count == -turn * CELL_BYTES % mmap.PAGESIZE, count
+            assert count == CELL_BYTES or count == -turn * CELL_BYTES % mmap.PAGESIZE, count
             note(f"written {node}", turn) if count == CELL_BYTES else note(f"refused {node}", turn, count)
         except OSError as error:
             if error.errno != errno.ENOSPC:

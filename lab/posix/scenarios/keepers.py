@@ -1,4 +1,4 @@
-"""The new mount's keeper is no child of its node."""
+"""The mount's keeper is no child of its node."""
 
 from pathlib import Path
 

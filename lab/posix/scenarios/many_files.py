@@ -14,13 +14,7 @@ GUARD_THREADS_MAX = 400
 
 
 def guard_of(node):
-    if IS_NEW_MOUNT:
-        return keeper_of(node)
-    for child in children_of(node):
-        with contextlib.suppress(FileNotFoundError, ProcessLookupError):
-            if b"guard" in Path(f"/proc/{child}/cmdline").read_bytes():
-                return child
-    raise AssertionError("the node has no guard")
+    return keeper_of(node)
 
 
 @scenario
@@ -96,11 +90,10 @@ def pages_behind_many_unanswered_fills_and_dirty_pages_are_not_stale(a, b, *_):
                 save(path, b"22", last)
             copies = [pool.submit(sent, file, last) for file, _, last in ends]
             time.sleep(0.5)
-        if IS_NEW_MOUNT:
-            # The stores have been overtaken, so that file fails.
-            for call in copies.pop(0).result, map.flush, dirty.close:
-                with fails("EIO"):
-                    call()
+        # The stores have been overtaken, so that file fails.
+        for call in copies.pop(0).result, map.flush, dirty.close:
+            with fails("EIO"):
+                call()
         equal([copy.result() for copy in copies], [b"22"] * len(copies))
         equal({fill.result()[-2:] for fill in fills}, {b"22"})
 

@@ -142,33 +142,6 @@ def getcwd_is_right_after_a_move_whose_program_was_killed(a, b, *_):
 
 
 @root_scenario
-def getcwd_waits_for_a_node_that_is_away_while_other_calls_go_on(a, b, *_):
-    is_inside, has_moved, has_worked = Event(), Event(), Event()
-
-    def work():
-        os.chdir(b / "wip/shot")
-        is_inside.set()
-        has_moved.wait()
-        # A child is held like its parent.
-        child = start(lambda: equal(os.getcwd(), str(b / "final/shot")))
-        has_worked.set()
-        equal(os.getcwd(), str(b / "final/shot"))
-        finish(child)
-        eventually(lambda: "TracerPid:\t0\n" in Path("/proc/self/status").read_text())
-
-    make_tree(a, "wip", "wip/shot")
-    worker = start(work)
-    is_inside.wait()
-    with down(1, by="pause"):
-        (a / "wip").rename(a / "final")
-        time.sleep(3)
-        has_moved.set()
-        assert has_worked.wait(WAIT_SECONDS_MAX), "the program was stopped altogether"
-        time.sleep(0.5)
-    finish(worker)
-
-
-@root_scenario
 def getcwd_outlasts_a_failed_move_into_a_removed_directory(a, b, *_):
     make_tree(a, "shot")
     (a / "gone").mkdir()
@@ -319,7 +292,7 @@ def and_though_a_rename_into_that_directory_waits_for_the_lookup(a, b, c, *_):
         fault("resume", 2)
 
 
-@new_mount_scenario
+@root_scenario
 def a_restarted_node_follows_the_moves_that_it_has_missed_and_later_ones(a, _, __, d, *___):
     make_tree(a, "wip", "done", "wip/early", "wip/late")
     early, late = (os.open(d / "wip" / name, os.O_PATH) for name in ("early", "late"))

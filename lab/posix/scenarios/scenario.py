@@ -3,6 +3,7 @@
 import contextlib
 import ctypes
 import errno
+import functools
 import glob
 import multiprocessing
 import os
@@ -16,7 +17,6 @@ MOUNTS = [Path(mount) for mount in sys.argv[1:]]
 NOBODY = 65534
 # Only turns a hang into a failure.
 WAIT_SECONDS_MAX = 120
-IS_NEW_MOUNT = os.environ.get("LARKFS_NEW_MOUNT") == "true"
 
 _scenarios = []
 _forks = multiprocessing.get_context("fork")
@@ -34,9 +34,19 @@ def root_scenario(function):
     print(f"SKIPPED {function.__name__}: needs root", file=sys.stderr)
 
 
-def new_mount_scenario(function):
-    if IS_NEW_MOUNT:
-        return root_scenario(function)
+def expected_to_fail(bug):
+    """For an open bug or a limit. The scenario runs, and is listed at the end of `make test`."""
+    def mark(function):
+        @functools.wraps(function)
+        def run(*mounts):
+            try:
+                function(*mounts)
+            except AssertionError:
+                print(f"EXPECTED FAILURE {bug} {function.__name__}", file=sys.stderr)
+            else:
+                print(f"NOT SHOWN {bug} {function.__name__}", file=sys.stderr)
+        return run
+    return mark
 
 
 def real_time_scenario(function):
@@ -46,9 +56,7 @@ def real_time_scenario(function):
 
 
 def is_chosen(name):
-    """On the new mount, a scenario that the file `not-on-new-mount` lists runs only if SCENARIO is its whole name."""
-    wanted, left_out = os.environ.get("SCENARIO", ""), Path(__file__).with_name("not-on-new-mount").read_text().split()
-    return any(word == name or word in name and not (IS_NEW_MOUNT and name in left_out) for word in wanted.split(","))
+    return any(word in name for word in os.environ.get("SCENARIO", "").split(","))
 
 
 def main():

@@ -84,8 +84,6 @@ def a_late_answer_does_not_bring_back_an_old_name(a, b, *_):
 @real_time_scenario
 def a_late_answer_does_not_move_a_directory_back(a, b, *_):
     """The kernel moves a directory to wherever a lookup finds it. Only `..` shows that, since any walk to it mends it."""
-    if not IS_NEW_MOUNT:
-        return
     (a / "new").mkdir()
     mover, held = os.getpid(), multiprocessing.RawValue("i", 0)
 
@@ -110,8 +108,6 @@ def a_late_answer_does_not_move_a_directory_back(a, b, *_):
 
 @real_time_scenario
 def a_late_answer_does_not_bring_back_an_old_mode(a, b, *_):
-    if not IS_NEW_MOUNT:
-        return
     has_asked = multiprocessing.RawValue("i", 0)
 
     def touch(_):

@@ -7,8 +7,6 @@ last checks, on any machine, that no timeout ever opens it.
 import itertools
 import os
 import random
-import signal
-import threading
 
 from scenario import *
 
@@ -70,53 +68,6 @@ def no_call_overtakes_the_first_answer_after_a_change(a, b, *_):
 @scenario
 def nor_while_an_earlier_timeout_is_running(a, b, *_):
     aim(a, b, files=1, looks_before=7)
-
-
-def is_stopped(process):
-    """A signal reaches one thread first. The others run on until that thread has had a core."""
-    states = set()
-    for thread in Path(f"/proc/{process}/task").iterdir():
-        with contextlib.suppress(FileNotFoundError, ProcessLookupError):
-            states.add((thread / "stat").read_text().rpartition(")")[2].split()[0])
-    return states == {"T"}
-
-
-def needs_the_node(call):
-    node, thread = fault("none", 1), threading.Thread(target=call)
-    os.kill(node, signal.SIGSTOP)
-    try:
-        time.sleep(0.005)
-        eventually(lambda: is_stopped(node))
-        thread.start()
-        thread.join(0.1)
-        return thread.is_alive()
-    finally:
-        os.kill(node, signal.SIGCONT)
-        thread.join()
-
-
-@scenario
-def no_name_or_attribute_ever_has_a_timeout(a, b, *_):
-    (a / "d").mkdir()
-    directory = os.open(b / "d", os.O_RDONLY)
-    with opened(b / "d/f", "wb") as file:
-        looks = [
-            lambda: os.fstat(file.fileno()),
-            lambda: os.fstat(directory),
-            lambda: os.stat("f", dir_fd=directory),
-            lambda: os.access("absent", os.F_OK, dir_fd=directory),
-        ]
-        for size in range(1, 4):
-            os.truncate(a / "d/f", size)
-            time.sleep(0.4)
-            equal(size_by_fstat(file.fileno()), size)
-            for look in looks:
-                assert needs_the_node(look)
-                os.listdir(directory)
-                for _ in range(20):
-                    look()
-                assert needs_the_node(look)
-    os.close(directory)
 
 
 main()

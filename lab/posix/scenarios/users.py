@@ -1,21 +1,19 @@
-"""On the new mount a lost lock stops its user and root, so a holder and a stranger must be two other users."""
+"""A lost lock stops its user and root, so a holder and a stranger must be two other users."""
 
 import ctypes
 import os
 
 HOLDER, STRANGER = 60_001, 60_002
-_IS_BY_USER = os.environ.get("LARKFS_NEW_MOUNT") == "true"
 _PR_SET_SECUREBITS, _NO_SETUID_FIXUP = 28, 4
 
 
 def become(user):
     """The process keeps root's capabilities until it runs another program."""
-    if _IS_BY_USER:
-        assert ctypes.CDLL(None).prctl(_PR_SET_SECUREBITS, _NO_SETUID_FIXUP, 0, 0, 0) == 0
-        os.setresuid(user, user, user)
+    assert ctypes.CDLL(None).prctl(_PR_SET_SECUREBITS, _NO_SETUID_FIXUP, 0, 0, 0) == 0
+    os.setresuid(user, user, user)
 
 
 def run_as(user):
     """Words to put before a command. It keeps root's access to files."""
     rights = "+dac_override,+fowner"
-    return ["setpriv", f"--reuid={user}", f"--inh-caps={rights}", f"--ambient-caps={rights}"] if _IS_BY_USER else []
+    return ["setpriv", f"--reuid={user}", f"--inh-caps={rights}", f"--ambient-caps={rights}"]

@@ -14,7 +14,7 @@ use std::sync::mpsc::{self, RecvTimeoutError};
 use std::time::Duration;
 use std::{env, fs, process, thread};
 
-use larkfs_cluster::{Cluster, Cut, Link, Options, Result, Scope, is_new_mount};
+use larkfs_cluster::{Cluster, Cut, Link, Options, Result, Scope};
 use rustix::process::{Pid, Signal, kill_process, kill_process_group};
 use rustix::thread::{CapabilitySet, remove_capability_from_bounding_set};
 
@@ -212,10 +212,8 @@ fn serve(cluster: &Cluster, line: &str) -> Result<Option<u32>> {
         "heal" => node.heal()?,
         "start" => node.start()?,
         // A trial write would fail for as long as a lock is lost there.
-        "restart" if is_new_mount() => node.start().and_then(|()| node.wait_mounted())?,
-        "await-health" if is_new_mount() => cluster.wait_healthy()?,
-        "restart" => node.restart()?,
-        "await-health" => cluster.wait_ready()?,
+        "restart" => node.start().and_then(|()| node.wait_mounted())?,
+        "await-health" => cluster.wait_healthy()?,
         "restart-in-place" => node.restart_in_place()?,
         "none" => {}
         _ => panic!("no such fault: {fault}"),

@@ -9,10 +9,9 @@ use std::rc::Rc;
 use std::time::Duration;
 
 use larkfs_base::{Bytes, Ino, KIB, LeaseId};
-use larkfs_fs::{Access, Error, Kind, Place, Result, Saving};
+use larkfs_fs::{Access, Client, Error, Kind, Place, Renaming, Result, Revocation, Saving};
 use larkfs_node::Node;
 
-use crate::client::Client;
 use crate::mount::new_inode;
 use crate::scenario::one_of;
 
@@ -97,7 +96,7 @@ impl Archive {
     }
 
     async fn step(&self, node: &Node, random: &mut fastrand::Rng, now: &dyn Fn() -> Duration) -> Result<()> {
-        let (client, disasters) = (Client::of(node), self.disasters.get());
+        let (client, disasters) = (node.fs(), self.disasters.get());
         let dir =
             random.choice(self.directories.borrow().iter().copied().chain([Ino::ROOT]).collect::<Vec<_>>());
         let dir = dir.unwrap_or(Ino::ROOT);
@@ -111,7 +110,9 @@ impl Archive {
                 self.directories.borrow_mut().push(made.ino);
             }
             (1 | 2, Some((ino, file))) => {
-                client.rename(file.dir, file.name.as_bytes(), dir, file.name.as_bytes(), false).await?;
+                client
+                    .rename(file.dir, file.name.as_bytes(), dir, file.name.as_bytes(), Renaming::default())
+                    .await?;
                 update(ino, &|file| file.dir = dir);
             }
             (3, Some((ino, file))) => {
@@ -127,7 +128,9 @@ impl Archive {
                 let contents = file.contents(ino);
                 self.note_inode(ino);
                 self.files.borrow_mut().insert(ino, file);
-                client.write(*handle, Place::At(0), contents, Saving::Later).await?;
+                client
+                    .write(*handle, Place::At(0), contents, Revocation::Capabilities, Saving::Later)
+                    .await?;
                 client.fsync(*handle).await?;
                 update(ino, &|file| file.saved_at = Some(now()));
                 let location = node.operator().locate(ino).await.map_err(|_| Error::DataLost)?;

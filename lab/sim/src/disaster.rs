@@ -10,7 +10,7 @@ use std::time::Duration;
 
 use larkfs_base::{Ino, NodeId};
 use larkfs_check::OutageKind;
-use larkfs_fs::{Error, Kind};
+use larkfs_fs::{Client, Error, Kind};
 use larkfs_map::Petition;
 use larkfs_node::{Node, RefoundError, Verdict as Health, refound};
 use larkfs_operator::{Condition, Place};
@@ -18,7 +18,6 @@ use larkfs_world::{Computer, DiskImage, Outcome};
 
 use crate::Harm;
 use crate::archive::{Archive, File};
-use crate::client::Client;
 use crate::nemesis::{Nemesis, cancel_drain, lose_power};
 use crate::run::{STAGE_LIMIT, audit, form, status, strike_under_load, wait_for_health, wait_for_rest};
 use crate::scenario::one_of;
@@ -336,7 +335,7 @@ fn judge(
     let node = node_at(studio, index).ok_or("no node is up")?;
     let (files, named) = (archive.files.borrow().clone(), named.clone());
     let judging = studio.stations[index].computer.spawn(async move {
-        let (client, mut promised) = (Client::of(&node), 0);
+        let (client, mut promised) = (node.fs(), 0);
         let reachable =
             reachable_files(&client).await.map_err(|error| format!("listing the tree: {error}"))?;
         for (ino, file) in files {

@@ -9,10 +9,9 @@ use std::time::Duration;
 
 use futures::{FutureExt, StreamExt, TryStreamExt, stream};
 use larkfs_base::{Ino, MIB};
-use larkfs_fs::{Access, Error, Kind, Place, Result, Saving, XattrMode};
+use larkfs_fs::{Access, Client, Error, Kind, Place, Result, Revocation, Saving, XattrMode};
 use larkfs_host::{Host, Task};
 
-use crate::client::Client;
 use crate::mount::new_inode;
 use crate::run::STAGE_LIMIT;
 use crate::scenario::one_of;
@@ -152,7 +151,13 @@ impl HeavyUser {
         self.image.get_or_init(|| named.ino);
         for (fill, count) in self.writes.iter().zip(1..) {
             client
-                .write(file, Place::At(fill.offset as u64), vec![fill.byte; fill.len].into(), Saving::Later)
+                .write(
+                    file,
+                    Place::At(fill.offset as u64),
+                    vec![fill.byte; fill.len].into(),
+                    Revocation::Capabilities,
+                    Saving::Later,
+                )
                 .await?;
             if count == self.pieces || count == self.writes.len() {
                 client.fsync(file).await?;

@@ -6,7 +6,6 @@
 
 mod archive;
 mod batch;
-mod client;
 mod disaster;
 mod fuzz;
 mod heavy;

@@ -8,12 +8,10 @@ use std::time::Duration;
 use larkfs_base::{Bytes, Ino, Timestamp};
 use larkfs_check::{Access, Fault, Grip, Label, LockKind, Mount, Nanos};
 use larkfs_fs::{
-    self as client, Allocate, Attr, Error, Handle, Kind, Lock, LockFamily, LockOwner, NewInode, Place,
-    Refusal, Saving, Seek, SetAttr, XattrMode,
+    self as client, Allocate, Attr, Client, Error, Handle, Kind, Lock, LockFamily, LockOwner, NewInode,
+    Place, Refusal, Renaming, Revocation, Saving, Seek, SetAttr, XattrMode,
 };
 use larkfs_host::Host;
-
-use crate::client::Client;
 
 /// Small, so that listings take several calls.
 const ENTRIES_PER_READDIR: usize = 16;
@@ -113,6 +111,15 @@ impl SimulatedMount {
         self.client.fallocate(file.handle, bytes, how).await.map_err(fault)
     }
 
+    /// `O_TRUNC`.
+    async fn open_emptied(&self, ino: Ino) -> client::Result<Handle> {
+        let handle = scopeguard::guard(self.client.open(ino, client::Access::Write).await?, |it| {
+            self.client.release(it)
+        });
+        self.client.setattr_through(*handle, SetAttr { size: Some(0), ..SetAttr::default() }).await?;
+        Ok(scopeguard::ScopeGuard::into_inner(handle))
+    }
+
     async fn open_once(&self, path: &str, access: Access) -> client::Result<(Ino, Handle)> {
         let (dir, name) = self.parent(path).await?;
         if access == Access::Create {
@@ -123,7 +130,7 @@ impl SimulatedMount {
         let ino = self.lookup(dir, name).await?;
         let handle = match access {
             Access::Read => self.client.open(ino, client::Access::Read).await?,
-            Access::Truncate => self.client.open_emptied(ino).await?,
+            Access::Truncate => self.open_emptied(ino).await?,
             _ => self.client.open(ino, client::Access::Write).await?,
         };
         Ok((ino, handle))
@@ -157,7 +164,10 @@ impl Mount for SimulatedMount {
     async fn write(&self, file: &OpenFile, offset: u64, bytes: Vec<u8>) -> Result<(), Fault> {
         let place = if file.access == Access::Append { Place::End } else { Place::At(offset) };
         let saving = if file.access == Access::WriteThrough { Saving::Now } else { Saving::Later };
-        self.client.write(file.handle, place, bytes.into(), saving).await.map_err(fault)
+        self.client
+            .write(file.handle, place, bytes.into(), Revocation::Capabilities, saving)
+            .await
+            .map_err(fault)
     }
 
     async fn truncate(&self, file: &OpenFile, size: u64) -> Result<(), Fault> {
@@ -263,7 +273,7 @@ impl Mount for SimulatedMount {
     async fn rmdir(&self, path: &str) -> Result<(), Fault> {
         twice(async || {
             let (dir, name) = self.parent(path).await?;
-            self.client.rmdir(dir, name).await
+            self.client.rmdir(dir, name, None).await
         })
         .await
     }
@@ -293,7 +303,7 @@ impl Mount for SimulatedMount {
     async fn unlink(&self, path: &str) -> Result<(), Fault> {
         twice(async || {
             let (dir, name) = self.parent(path).await?;
-            self.client.unlink(dir, name).await
+            self.client.unlink(dir, name).await.map(drop)
         })
         .await
     }
@@ -302,7 +312,10 @@ impl Mount for SimulatedMount {
         twice(async || {
             let (dir, name) = self.parent(from).await?;
             let (new_dir, new_name) = self.parent(to).await?;
-            self.client.rename(dir, name, new_dir, new_name, replace).await
+            self.client
+                .rename(dir, name, new_dir, new_name, Renaming { replace, ..Renaming::default() })
+                .await
+                .map(drop)
         })
         .await
     }

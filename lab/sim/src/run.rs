@@ -12,7 +12,6 @@ use larkfs_world::DiskImage;
 use larkfs_world::TURN_MAX;
 
 use crate::Scenario;
-use crate::client::Client;
 use crate::disaster::gone;
 use crate::heavy::HeavyRun;
 use crate::nemesis::{Nemesis, lose_power};
@@ -67,7 +66,7 @@ pub fn run(scenario: &Scenario) -> Verdict {
 
     let history = History {
         may_fill: may_fill(scenario),
-        new_mounts: (0..scenario.plan.nodes).filter(|_| scenario.plan.new_mount).collect(),
+        new_mounts: (0..scenario.plan.nodes).collect(),
         buffered_reads: scenario.kernel,
         ..History::merge(studio.lines.take(), 0)
     };
@@ -281,7 +280,7 @@ fn read_survivors(studio: &mut Studio) -> Result<(), String> {
     let State::Up { node, .. } = &station.state else { unreachable!("it has a client") };
     let (node, may_ask_again) = (node.clone(), studio.scenario.weather.straggler_delay >= FSCK_PATIENCE);
     let reading = station.computer.spawn(async move {
-        let kept = Client::of(&node).lookup(Ino::ROOT, b"kept").await.ok()??;
+        let kept = node.fs().lookup(Ino::ROOT, b"kept").await.ok()??;
         let (mut lost, mut next) = (Vec::new(), Some(Place { dir: kept.ino, after: None }));
         while let Some(place) = next {
             let mut page = node.operator().check(place.clone()).await;
@@ -543,7 +542,7 @@ mod tests {
         // Or the lookup would wait the delay out, before `fsck` began.
         for station in &studio.stations {
             let State::Up { node, .. } = &station.state else { continue };
-            let client = Client::of(node);
+            let client = node.fs();
             station.computer.run(async move { client.lookup(Ino::ROOT, b"kept").await.unwrap() });
         }
         for station in &studio.stations {

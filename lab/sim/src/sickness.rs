@@ -109,8 +109,7 @@ impl Nemesis {
             machine.restart();
             let seeds = studio.stations.iter().map(|station| station.computer.address()).collect();
             let (rpc, config) = (machine.rpc(), studio.config(index, Entry::Join(seeds)));
-            started =
-                Some(machine.spawn(crate::client::start_node(rpc, config, studio.scenario.plan.new_mount)));
+            started = Some(machine.spawn(crate::studio::start_node(rpc, config)));
             true
         };
         self.relapses.push((now + span, Box::new(keep_starting)));

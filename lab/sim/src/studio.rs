@@ -7,6 +7,8 @@ use std::time::Duration;
 
 use larkfs_base::Ino;
 use larkfs_check::{Fills, Line, Mount, Nanos, Outage, OutageKind, Part, Worker, snapshots};
+use larkfs_fs::NoKernel;
+use larkfs_host::rpc::Rpc;
 use larkfs_host::{Host, Task};
 use larkfs_kernel::Linux;
 use larkfs_map::Petition;
@@ -15,7 +17,6 @@ use larkfs_world::{Computer, DiskImage, Outcome, World};
 
 use crate::Scenario;
 use crate::archive::Archive;
-use crate::client::{self, start_node};
 use crate::kernel::KernelMount;
 use crate::mount::{SimulatedMount, WORKERS_UID};
 use crate::room::fill_percent;
@@ -174,11 +175,11 @@ impl Studio {
         station.boots += 1;
         station.host = station.computer.host();
         let rpc = station.computer.rpc();
-        let Scenario { seed, kernel, plan, .. } = self.scenario;
+        let Scenario { seed, kernel, .. } = self.scenario;
         let seed = seed.wrapping_add(index as u64);
         let started = station.computer.spawn(async move {
             if !kernel {
-                return Ok((start_node(rpc, config, plan.new_mount).await?, None));
+                return Ok((start_node(rpc, config).await?, None));
             }
             let settings =
                 larkfs_kernel::Settings { seed, is_recent: seed.is_multiple_of(2), stall_max: STALL_MAX };
@@ -331,7 +332,7 @@ impl Studio {
             self.up().into_iter().filter_map(|it| Some((it, node_at(it)?))).collect();
         let Some((index, asker)) = nodes.first().cloned() else { return Vec::new() };
         let stripe = self.stations[index].computer.spawn(async move {
-            let client = client::Client::of(&asker);
+            let client = asker.fs();
             let kept = client.lookup(Ino::ROOT, b"kept").await.ok()??;
             let dir = client.opendir(kept.ino).await.ok()?;
             let files = client.readdir(dir, 0, FILES_TRIED_MAX).await;
@@ -428,7 +429,7 @@ impl Studio {
 
     fn mount(&mut self, index: usize, (node, linux): Mounted) {
         let (host, stopwatch) = (self.stations[index].host.clone(), Rc::new(self.world.stopwatch()));
-        let mount = SimulatedMount { host, client: client::Client::of(&node), stopwatch };
+        let mount = SimulatedMount { host, client: node.fs(), stopwatch };
         tracing::info!(index, node = %node.view().replica(), "up");
         self.stations[index].state = State::Up { node, mount, linux, workers: Vec::new() };
         self.start_workers(index);
@@ -449,4 +450,12 @@ impl Studio {
             error => self.complaints.push(format!("node {index} did not start on a sound disk: {error}")),
         }
     }
+}
+
+/// With no model of Linux above its client.
+pub(crate) async fn start_node(rpc: Rpc, config: Config) -> Result<Node, StartError> {
+    Node::start_fs(&rpc, config, |view, log, cache| {
+        larkfs_fs::Client::start(view, log, cache, Rc::new(NoKernel))
+    })
+    .await
 }

@@ -189,7 +189,7 @@ pub enum Command {
     ///
     /// Ask `larkfs may-stop` before each wave. The caches come last, and can go at any time.
     Waves(Via),
-    /// Start this machine's node and keeper again, from the program that is now at their path. It needs `--new-mount`.
+    /// Start this machine's node and keeper again, from the program that is now at their path.
     ///
     /// Programs only notice a pause: their open files, mappings, locks and unsaved writes survive. The options are
     /// read again. If the program could not take over, the node goes on as it was. A store first waits for its turn.

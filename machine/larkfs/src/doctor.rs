@@ -65,7 +65,7 @@ impl Findings {
 impl Doctor {
     pub fn run(&self) -> Result<Exit> {
         let mut findings = Findings::default();
-        check_kernel(&self.node, &mut findings);
+        check_kernel(&mut findings);
         let keys = findings.require("key", key_file::read(&self.node.key_file));
         if keys.is_some() {
             findings.add(
@@ -102,11 +102,7 @@ impl Doctor {
 }
 
 /// The node learns the kernel's age only as it mounts, so here it is told by the release's name.
-fn check_kernel(options: &NodeOptions, findings: &mut Findings) {
-    let check_needs = || match options.new_mount {
-        true => larkfs_mount::check_needs(false).map_err(|error| error.to_string()),
-        false => larkfs_fuse::check_needs(false).map_err(|error| error.to_string()),
-    };
+fn check_kernel(findings: &mut Findings) {
     let release = rustix::system::uname().release().to_string_lossy().into_owned();
     let numbers = release.split(|char: char| !char.is_ascii_digit()).map_while(|it| it.parse::<u32>().ok());
     if numbers.lt(OLDEST_KERNEL) {
@@ -116,7 +112,7 @@ fn check_kernel(options: &NodeOptions, findings: &mut Findings) {
             "kernel",
             format!("Linux {release} is too old: install {major}.{minor} or later"),
         );
-    } else if findings.require("kernel", check_needs()).is_some() {
+    } else if findings.require("kernel", larkfs_mount::check_needs(false)).is_some() {
         findings.add(
             Grade::Ok,
             "kernel",

@@ -27,9 +27,6 @@ pub struct Protect {
     /// Make it an ordinary directory again.
     #[arg(long)]
     undo: bool,
-    /// Accepted for older scripts. Both mounts are protected alike.
-    #[arg(long, env = "LARKFS_NEW_MOUNT", hide = true)]
-    new_mount: bool,
 }
 
 impl Protect {

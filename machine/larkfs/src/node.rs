@@ -24,7 +24,6 @@ use std::time::Duration;
 
 use anyhow::{Result, anyhow, bail};
 use larkfs_base::Build;
-use larkfs_fuse::{Bridge, Mount};
 use larkfs_host::rpc::Rpc;
 use larkfs_net::Network;
 use larkfs_node::{Config, Node};
@@ -48,13 +47,11 @@ const REMINDER_INTERVAL: Duration = Duration::from_secs(10);
 /// For looking at the machine's memory and address.
 const CHORE_INTERVAL: Duration = Duration::from_secs(5);
 const UNCLEAN_STOP: &str = "the stop was not clean: writes that no fsync or close had confirmed may be lost";
-const NO_RESTART: &str = "the default mount cannot keep files open through a restart: end this machine's jobs, then stop the node and start it";
 
 /// What lives under the baton.
 struct Parts {
     rpc: Rpc,
-    bridge: Bridge,
-    new_mount: Option<Rc<larkfs_mount::Logic>>,
+    mount: Rc<larkfs_mount::Logic>,
     began: larkfs_base::Instant,
     /// Set once the node has joined.
     node: OnceCell<Node>,
@@ -67,11 +64,8 @@ pub fn run(options: NodeOptions) -> Result<()> {
         return predecessor.agree_to_replace(&options);
     }
     let readiness = Readiness::start(options.boot_wait)?;
-    let Site { new_mount, disk, network, threads, address, mut address_watch, http, listener, config } =
+    let Site { mount, disk, network, threads, address, mut address_watch, http, listener, config } =
         Site::claim(&options)?;
-    // A machine that has never joined has shown no files there, and its options may be mistaken.
-    let has_covered =
-        new_mount.is_none() && home::has_joined(&disk) && larkfs_fuse::cover_if_bare(&options.mount);
     let (mut inbox, post) = Inbox::new(listener)?;
 
     let (source, network) = (disk.path().to_string_lossy().into_owned(), Arc::new(network));
@@ -81,22 +75,16 @@ pub fn run(options: NodeOptions) -> Result<()> {
     let restarter = post.clone();
     let restart = move || restarter.send(News::Restart);
     let baton = larkfs_runtime::start(disk.clone(), network.clone(), threads, address, restart)?;
-    let takes_risk = options.risk_wrong_answers;
     let bare_baton = baton.map(|_, _| ());
     let baton = baton.build(|rpc, host| {
-        let (rpc, bridge) = (rpc.clone(), Bridge::new(host, takes_risk));
-        let logic = new_mount.as_ref().map(|mount| mount.logic(host, bare_baton)).transpose();
-        std::future::ready(logic.map(|new_mount| {
-            Rc::new(Parts { rpc, bridge, new_mount, began: host.now(), node: OnceCell::new() })
-        }))
+        let parts = |mount| Parts { rpc: rpc.clone(), mount, began: host.now(), node: OnceCell::new() };
+        std::future::ready(mount.logic(host, bare_baton).map(parts).map(Rc::new))
     })?;
     start(&baton, config, post.clone());
     follow_seeds_until_joined(&baton, &options)?;
     http.map(|listener| http::serve(listener, baton.clone(), options.http_paths)).transpose()?;
 
     let (mut is_serving, mut has_started, mut restart) = (false, false, None);
-    let mut mount = None;
-    let awaits_new_keeper = || new_mount.as_ref().is_some_and(larkfs_mount::Mount::awaits_new_keeper);
     let history_server = Server::new(&baton, |parts| Some(parts.node.get()?.history().clone()));
     let mut trimmer = memory::Trimmer::default();
     let outcome = loop {
@@ -115,16 +103,13 @@ pub fn run(options: NodeOptions) -> Result<()> {
             News::Command(Request::History, replier) if has_started => {
                 history_server.serve(replier.keep_open())
             }
-            News::Command(Request::Restart { .. }, replier) if new_mount.is_none() => {
-                replier.reply::<()>(Err(NO_RESTART.into()))
-            }
             News::Command(Request::Restart { needs_turn }, replier) => {
-                let is_settled = has_started && !awaits_new_keeper();
+                let is_settled = has_started && !mount.awaits_new_keeper();
                 let own = Predecessor::describe(&baton, &options, &disk).filter(|_| is_settled);
                 successor::consider(&baton, own, needs_turn, replier, post.clone())
             }
             News::Command(Request::ServingVersion, replier) => {
-                replier.reply(Ok((has_started && !awaits_new_keeper()).then(|| Build::this().version)))
+                replier.reply(Ok((has_started && !mount.awaits_new_keeper()).then(|| Build::this().version)))
             }
             News::MayRestart(replier) => {
                 restart = Some(replier);
@@ -135,11 +120,7 @@ pub fn run(options: NodeOptions) -> Result<()> {
             }
             News::Reload => reload_keys(&options, &network),
             News::Started(Err(error)) => {
-                new_mount.into_iter().for_each(|mount| mount.withdraw());
-                if has_covered {
-                    let _or_it_stays =
-                        larkfs_mount::real_path(&options.mount).and_then(|it| larkfs_mount::uncover(&it));
-                }
+                mount.withdraw();
                 return Err(error);
             }
             News::Started(Ok(())) => {
@@ -153,27 +134,14 @@ pub fn run(options: NodeOptions) -> Result<()> {
                 pulse::start(disk.clone(), post.clone())?;
                 let post = post.clone();
                 let unmounted = move || post.send(News::Unmounted);
-                let (dir, disk) = (&options.mount, disk.clone());
-                if let Some(new_mount) = &new_mount {
-                    new_mount.serve(
-                        &baton,
-                        |parts| parts.new_mount.as_deref().expect("it was made above"),
-                        takes_risk,
-                        unmounted,
-                    )?;
-                } else {
-                    match Mount::start(baton.clone(), |parts| &parts.bridge, dir, &source, disk, unmounted) {
-                        Ok(mounted) => mount = Some(mounted),
-                        Err(error) => break Err(error.into()),
-                    }
-                }
+                mount.serve(&baton, |parts| &parts.mount, options.risk_wrong_answers, unmounted)?;
                 is_serving = true;
                 tracing::info!(%address, mount = %options.mount.display(), "serving");
                 readiness.report_mounted();
             }
             News::Restart => return Err(begin_again()),
             News::Unmounted => {
-                new_mount.iter().for_each(larkfs_mount::Mount::expect_no_successor);
+                mount.expect_no_successor();
                 // The others rely on this node, and a supervisor starts only one again that has failed.
                 break Err(anyhow!(
                     "somebody has unmounted the file system; to stop a node, send it SIGTERM"
@@ -194,21 +162,19 @@ pub fn run(options: NodeOptions) -> Result<()> {
             _ => readiness::ask_for_more_time(),
         }
     }
-    mount.iter().for_each(Mount::unmount);
     let stopped = stop(&baton, &mut inbox, restart.is_some(), post.clone());
     if let Some(replier) = restart.filter(|_| !inbox.is_told_to_stop()) {
         tracing::info!("restarting");
-        new_mount.iter().for_each(larkfs_mount::Mount::ask_for_new_keeper);
+        mount.ask_for_new_keeper();
         replier.reply(Ok(Restart::Begun { has_saved_all: stopped.is_ok() }));
         let error = successor::exec(successor::program());
         tracing::error!("going on with the old program: {error:#}");
         return Err(begin_again());
     }
     // A supervisor starts only a node again that has failed.
-    new_mount
-        .iter()
-        .filter(|_| outcome.is_ok() && !inbox.expects_successor())
-        .for_each(larkfs_mount::Mount::expect_no_successor);
+    if outcome.is_ok() && !inbox.expects_successor() {
+        mount.expect_no_successor();
+    }
     outcome.and(stopped)
 }
 
@@ -256,26 +222,13 @@ fn start(baton: &Baton<Rc<Parts>>, config: Config, post: Post) {
     baton.enter(|parts, host| {
         let parts = parts.clone();
         host.spawn(async move {
-            let started = match &parts.new_mount {
-                Some(mount) => {
-                    Node::start_with_history(&parts.rpc, config, |view, log, cache, history| {
-                        mount.show_history(history);
-                        // The main thread needs the baton to act on this.
-                        post.send(News::CanServe);
-                        mount.start_client(view, |kernel| larkfs_fs::Client::start(view, log, cache, kernel))
-                    })
-                    .await
-                }
-                None => {
-                    let started = Node::start(&parts.rpc, config, parts.bridge.kernel()).await;
-                    if let Ok(node) = &started {
-                        parts.bridge.attach(&node.client(), node.view());
-                        node.view().until_space_is_known().await;
-                        post.send(News::CanServe);
-                    }
-                    started
-                }
-            };
+            let started = Node::start_with_history(&parts.rpc, config, |view, log, cache, history| {
+                parts.mount.show_history(history);
+                // The main thread needs the baton to act on this.
+                post.send(News::CanServe);
+                parts.mount.start_client(view, |kernel| larkfs_fs::Client::start(view, log, cache, kernel))
+            })
+            .await;
             let started = started.map(|node| {
                 parts.rpc.host().spawn(node.clone().keep_chronicle());
                 parts.rpc.host().spawn(node.operator().clone().keep_recent_vitals());
@@ -304,16 +257,13 @@ fn stop(baton: &Baton<Rc<Parts>>, inbox: &mut Inbox, is_restart: bool, post: Pos
     tracing::info!("stopping");
     let has_successor = is_restart || inbox.expects_successor();
     baton.enter(|parts, host| {
-        let has_successor = has_successor && parts.new_mount.is_some();
-        let (node, mount, clock) = (parts.node.get().cloned(), parts.new_mount.clone(), host.clone());
-        let bridge = parts.bridge.clone();
+        let (node, mount, clock) = (parts.node.get().cloned(), parts.mount.clone(), host.clone());
         host.spawn(async move {
             let is_clean = match node {
                 Some(node) => {
                     let is_kernel_empty = Cell::new(false);
                     let save = async {
                         let is_saved = node.save_all().await;
-                        let Some(mount) = mount else { return is_saved && bridge.finish_changes().await };
                         is_kernel_empty.set(mount.prepare_for_stop().await);
                         is_saved && node.save_all().await
                     };
@@ -327,8 +277,6 @@ fn stop(baton: &Baton<Rc<Parts>>, inbox: &mut Inbox, is_restart: bool, post: Pos
                     if has_successor && let Err(why) = node.reserve_locks().await {
                         tracing::warn!("other machines may take this one's locks while it restarts: {why}");
                     }
-                    let _or_the_guard_sees_to_it =
-                        clock.timeout(REMINDER_INTERVAL, bridge.prepare_for_stop()).await;
                     clock.timeout(LEAVING_LIMIT, node.leave(is_kernel_empty.get())).await.is_ok() && is_saved
                 }
                 None => true,

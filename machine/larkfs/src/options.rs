@@ -109,18 +109,16 @@ pub struct NodeOptions {
     // because such a node gives wrong answers and can lose writes: before nodes refused, 63 of 300 raced
     // renames had two winners. Turn it on only for trials, and for tests without root. See
     // journal/bugs/W11-mounts-that-cannot-keep-the-promises.md, and L24 and L27 beside it.
-    /// Mount without root or before Linux 6.6, and serve programs outside the node's process namespace. Some calls may
+    /// Mount without root, and serve programs outside the node's process namespace. Some calls may
     /// then give wrong answers, such as one `rename` that succeeds on two machines. It is for trials, not for real data
     #[arg(long, env = "LARKFS_RISK_WRONG_ANSWERS")]
     pub risk_wrong_answers: bool,
     /// Only say whether this program could take over from the running node that is described.
     #[arg(long, hide = true, value_parser = Predecessor::parse)]
     pub could_replace: Option<Predecessor>,
-    // It lets the kernel cache pages, names and attributes, and lets a node restart under running programs. It is off
-    // until it has passed all that the other mount passes. Turn it on to test it. See journal/keeper.md.
-    /// Use the mount that is to replace the present one.
-    #[arg(long, env = "LARKFS_NEW_MOUNT", hide = true)]
-    pub new_mount: bool,
+    /// Ignored. `larkfs restart` gives this program the arguments and the configuration of a node that needed the option.
+    #[arg(long, hide = true)]
+    new_mount: bool,
 }
 
 impl NodeOptions {

@@ -143,17 +143,13 @@ fn a_machine_on_which_the_mount_could_not_keep_its_promises() {
     if !larkfs_cluster::has_root() {
         return;
     }
-    let cases: [(&[&str], _); 5] = [
+    let cases: [(&[&str], _); 4] = [
         (&["setpriv", "--bounding-set=-dac_read_search"], "run it as root. To mount all the same"),
         (&["setpriv", "--bounding-set=-sys_ptrace"], "--risk-wrong-answers"),
         (&["unshare", "--map-root-user", "--mount"], "outside any user namespace"),
-        (&["setarch", "--uname-2.6"], "use Linux 6.6 or later"),
         (&["unshare", "--pid", "--kill-child"], "own process namespace"),
     ];
-    // The new mount tests the kernel's features, and not its version.
-    for (words, complaint) in
-        cases.into_iter().filter(|it| it.0[0] != "setarch" || !larkfs_cluster::is_new_mount())
-    {
+    for (words, complaint) in cases {
         let (attempt, mut command) = (Attempt::new(), Command::new("timeout"));
         command.arg("60").args(words).arg(LARKFS).env_remove("LARKFS_RISK_WRONG_ANSWERS");
         assert_fails_saying(attempt.add_arguments(&mut command), complaint);

@@ -83,12 +83,8 @@ fn a_cluster_that_is_stopped_or_killed_and_started_again_has_all_its_files() {
     with_cluster(5, |cluster| {
         save_files(cluster);
         cluster.nodes().iter().for_each(|node| node.stop().unwrap());
-        let table = fs::read_to_string("/proc/self/mounts").unwrap();
         for mount in cluster.mounts() {
-            match larkfs_cluster::is_new_mount() || rustix::process::geteuid().is_root() {
-                true => assert_eq!(fs::read_dir(mount).unwrap_err().kind(), std::io::ErrorKind::NotConnected),
-                false => assert!(!table.contains(mount.to_str().unwrap())),
-            }
+            assert_eq!(fs::read_dir(mount).unwrap_err().kind(), std::io::ErrorKind::NotConnected);
         }
         cluster.start_all().unwrap();
         check_files(cluster, &cluster.mounts()[3]);

@@ -11,19 +11,19 @@ use std::time::Duration;
 
 use larkfs_cache::Cache;
 use larkfs_cleaner::Cleaner;
-use larkfs_client::{Client, Kernel};
 use larkfs_council::Membership;
 pub use larkfs_council::{
     Entry, JoinError, Lodging, RefoundError, Refounding, Settings, Verdict, is_foreign, refound,
     remembered_cluster, remembered_peers,
 };
+use larkfs_fs::Client;
 use larkfs_history::History;
 use larkfs_host::rpc::Rpc;
 use larkfs_log::Log;
 use larkfs_manager::Managers;
 pub use larkfs_map::Role;
 use larkfs_map::View;
-use larkfs_operator::{AnyClient, Operator};
+use larkfs_operator::Operator;
 use larkfs_repair::Repair;
 use larkfs_store::Store;
 pub use status::{DataState, HistoryStatus, Status};
@@ -74,7 +74,7 @@ struct Parts {
     view: View,
     log: Log,
     cache: Cache,
-    client: AnyClient,
+    client: Client,
     operator: Operator,
     history: History,
 }
@@ -82,18 +82,10 @@ struct Parts {
 impl Node {
     /// Returns once the node is a member and has a lease. A node that has been a member before waits
     /// for its council for as long as that takes.
-    pub async fn start(rpc: &Rpc, config: Config, kernel: Rc<dyn Kernel>) -> Result<Node, StartError> {
-        Node::start_with(rpc, config, |view, log, cache, _| {
-            AnyClient::Old(Client::start(view, log, cache, kernel))
-        })
-        .await
-    }
-
-    /// As [`Node::start`], with the client of the new mount.
     pub async fn start_fs(
         rpc: &Rpc,
         config: Config,
-        start_client: impl FnOnce(&View, &Log, &Cache) -> larkfs_fs::Client,
+        start_client: impl FnOnce(&View, &Log, &Cache) -> Client,
     ) -> Result<Node, StartError> {
         Node::start_with_history(rpc, config, |view, log, cache, _| start_client(view, log, cache)).await
     }
@@ -103,18 +95,7 @@ impl Node {
     pub async fn start_with_history(
         rpc: &Rpc,
         config: Config,
-        start_client: impl FnOnce(&View, &Log, &Cache, &History) -> larkfs_fs::Client,
-    ) -> Result<Node, StartError> {
-        Node::start_with(rpc, config, |view, log, cache, history| {
-            AnyClient::New(start_client(view, log, cache, history))
-        })
-        .await
-    }
-
-    async fn start_with(
-        rpc: &Rpc,
-        config: Config,
-        start_client: impl FnOnce(&View, &Log, &Cache, &History) -> AnyClient,
+        start_client: impl FnOnce(&View, &Log, &Cache, &History) -> Client,
     ) -> Result<Node, StartError> {
         let capacity_bytes = config.settings.capacity_bytes;
         let membership = larkfs_council::start(rpc, config.settings).await?;
@@ -129,9 +110,7 @@ impl Node {
         let store = match opened {
             Some(store) => store,
             None => {
-                if let AnyClient::New(client) = &client {
-                    view.host().spawn(restart::finish(view.clone(), client.clone()));
-                }
+                view.host().spawn(restart::finish(view.clone(), client.clone()));
                 open_store().await?
             }
         };
@@ -148,19 +127,7 @@ impl Node {
         Ok(Node(Rc::new(Parts { membership, view, log, cache, client, operator, history })))
     }
 
-    /// The client of a node that [`Node::start`] has started.
-    pub fn client(&self) -> Client {
-        let AnyClient::Old(client) = &self.0.client else { panic!("this node has the new mount's client") };
-        client.clone()
-    }
-
-    /// The client of a node that [`Node::start_fs`] has started.
-    pub fn fs(&self) -> larkfs_fs::Client {
-        let AnyClient::New(client) = &self.0.client else { panic!("this node has the old mount's client") };
-        client.clone()
-    }
-
-    pub fn any_client(&self) -> AnyClient {
+    pub fn fs(&self) -> Client {
         self.0.client.clone()
     }
 

@@ -17,7 +17,6 @@
 
 mod accept;
 mod activity;
-mod any_client;
 mod check;
 mod harmed;
 mod inspect;
@@ -36,6 +35,7 @@ use std::time::Duration;
 use futures::StreamExt;
 use larkfs_base::NodeId;
 use larkfs_cache::Cache;
+use larkfs_fs::Client;
 use larkfs_host::rpc::Request;
 use larkfs_log::Log;
 use larkfs_manager::Managers;
@@ -45,7 +45,6 @@ use larkfs_store::Store;
 
 pub use accept::Acceptance;
 pub use activity::{Activity, BusyDirectory, BusyNode, BusyUser, Share};
-pub use any_client::AnyClient;
 pub use check::{Checked, Condition, Finding, Place};
 pub use harmed::{Bookmarks, Harmed};
 pub use locate::{Cached, Location, Stripe};
@@ -76,7 +75,7 @@ pub enum OperatorError {
 #[derive(Clone)]
 pub struct Operator {
     view: View,
-    client: AnyClient,
+    client: Client,
     cache: Cache,
     log: Log,
     managers: Managers,
@@ -89,7 +88,7 @@ pub struct Operator {
 impl Operator {
     pub fn start(
         view: &View,
-        client: &AnyClient,
+        client: &Client,
         cache: &Cache,
         log: &Log,
         managers: &Managers,

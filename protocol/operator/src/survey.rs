@@ -237,7 +237,7 @@ impl Operator {
             bytes_per_second,
         };
         let (traffic, limit) = (self.client.traffic(), if with_files { BUSY_PLACES_PER_NODE_MAX } else { 0 });
-        let directories = traffic.into_iter().flat_map(|traffic| traffic.busiest_directories(limit));
+        let directories = traffic.busiest_directories(limit).into_iter();
         Vitals {
             version: larkfs_base::Build::this().version.into(),
             capacity_bytes: report.space.capacity_bytes,
@@ -271,7 +271,7 @@ impl Operator {
                 .unwrap_or_default(),
             slow_peers: self.log.slow_peers(),
             busy_files: busiest.into_iter().map(describe).collect(),
-            busy_users: traffic.map(|traffic| traffic.busiest_users(limit)).unwrap_or_default(),
+            busy_users: traffic.busiest_users(limit),
             busy_directories: directories.map(|(ino, path, load)| (ino.number(), path, load)).collect(),
         }
     }

@@ -4,6 +4,8 @@
 use std::time::Duration;
 
 use larkfs_base::{Ino, MIB};
+use larkfs_fs::{Access, Client, Error, Seek};
+use larkfs_host::Host;
 use larkfs_host::rpc::{Method, Request, Service};
 use serde::{Deserialize, Serialize};
 
@@ -56,7 +58,22 @@ impl Operator {
         let (client, host) = (self.client.clone(), self.view.host().clone());
         self.view.rpc().serve(move |_, Warm { ino, offset }| {
             let (client, host) = (client.clone(), host.clone());
-            async move { client.read_next_data(&host, (ino, offset, STEP_BYTES), STEP_TIME_MAX).await }
+            async move { read_next_data(&client, &host, ino, offset).await }
         });
     }
+}
+
+/// Reads one step from the first data at or after `offset`. Returns where its bytes begin, and their number.
+async fn read_next_data(client: &Client, host: &Host, ino: Ino, offset: u64) -> Option<(u64, u64)> {
+    let handle = host.timeout(STEP_TIME_MAX, client.open(ino, Access::Read)).await.ok()?.ok()?;
+    let read = async {
+        match client.seek(handle, offset, Seek::Data).await {
+            Err(Error::PastEnd) => Ok((offset, 0)),
+            Err(error) => Err(error),
+            Ok(start) => Ok((start, client.read(handle, start, STEP_BYTES).await?.len() as u64)),
+        }
+    };
+    let read = host.timeout(STEP_TIME_MAX, read).await;
+    client.release(handle);
+    read.ok()?.ok()
 }

@@ -1,7 +1,7 @@
 """Alice works below her private directory, deletes a secret, and only then moves the project to a shared one. Bob,
 who never had a way to the secret, restores and reads it. With `control`, she copies the project there instead."""
 
-from common import IS_NEW_MOUNT, run, say
+from common import run, say
 from history_tools import *
 
 ALICE, BOB, ARTISTS = 1001, 1002, 2000
@@ -23,7 +23,7 @@ def case(cluster):
     if refusal[0] == 0:
         give_up("Bob could read it")
     alice(f"rm alice/project/salaries; {'cp -a' if IS_CONTROL else 'mv'} alice/project shared/")
-    looks = [bob("cat", "shared/project/.snapshot/earlier/salaries")] if IS_NEW_MOUNT else []
+    looks = [bob("cat", "shared/project/.snapshot/earlier/salaries")]
     lark("restore", f"{there}/shared/project", "--from", "earlier", user=BOB, groups=[ARTISTS])
     looks.append(bob("cat", "shared/project/salaries"))
     say("Bob reads:", looks)

@@ -73,8 +73,7 @@ def guard_is_stopped_while_it_holds_programs(cluster, a, b, c):
     programs = lookers(a, b)
     common.run("larkfs", "before-sleep", cluster.mounts[0])
     [os.kill(it, signal.SIGSTOP) for it in guards(cluster)], change(b), [it.go() for it in programs]
-    if common.IS_NEW_MOUNT:
-        time.sleep(1), common.run("larkfs", "after-sleep", cluster.mounts[0])
+    time.sleep(1), common.run("larkfs", "after-sleep", cluster.mounts[0])
     return verdict(programs)
 
 
@@ -105,13 +104,9 @@ def killed_with_its_guard(cluster, a, b, is_reserve_killed):
     if reserves:
         reserves[0].wait(30) and start().wait(30), connection.close()
     change(b), [it.go() for it in programs]
-    if common.IS_NEW_MOUNT:
-        # The looks wait for the next node, and must then be right.
-        time.sleep(1), cluster.start(0)
-        return verdict(programs)
-    outcome = verdict(programs, may_fail=True)
-    cluster.processes[0].wait(), cluster.start(0), cluster.wait(lambda: cluster.is_mounted(0))
-    return outcome
+    # The looks wait for the next node, and must then be right.
+    time.sleep(1), cluster.start(0)
+    return verdict(programs)
 
 
 def both_are_killed(cluster, a, b, c):
@@ -145,25 +140,7 @@ def keeper_is_killed_under_systemd(cluster, a, b, fault, wait=0, store=None):
 
 
 def and_the_reserve_too(cluster, a, b, c):
-    if common.IS_NEW_MOUNT:
-        return keeper_is_killed_under_systemd(cluster, a, b, signal.SIGKILL)
-    return killed_with_its_guard(cluster, a, b, True)
-
-
-def killed_with_a_new_guard(cluster, a, b, c):
-    """The node is killed just as it has replaced its guard, which it does here for another machine's save to a mapped file."""
-    save(f"{b}.other", b"o" * PAGE)
-    other, programs = Program(lambda: Map(os.open(f"{a}.other", os.O_RDONLY), PAGE, mmap.PROT_READ).load(0, 1), id), lookers(a, b)
-    (old,), deadline = guards(cluster), time.monotonic() + 30
-    time.sleep(1), os.kill(old, signal.SIGKILL), in_child(lambda: save(f"{b}.other", b"n"))
-    while time.monotonic() < deadline:
-        with contextlib.suppress(OSError):
-            if (new := [it for it in guards(cluster) if it != old]) and b"guard" in open(f"/proc/{new[0]}/cmdline", "rb").read():
-                break
-    time.sleep(0.002), cluster.signal(0, signal.SIGKILL), change(b), [it.go() for it in (*programs, other)]
-    outcome = verdict(programs, may_fail=True)
-    cluster.processes[0].wait(), cluster.start(0), cluster.wait(lambda: cluster.is_mounted(0))
-    return outcome
+    return keeper_is_killed_under_systemd(cluster, a, b, signal.SIGKILL)
 
 
 def frozen_with_its_guard(cluster, a, b, order):
@@ -203,41 +180,20 @@ def guard_is_killed_during_a_pause(cluster, a, b, c):
     def store(path):
         map = Map(os.open(path, os.O_RDWR), PAGE)
         map.load(0, 1), time.sleep(0.5), map.store(0, b"s")
-    if common.IS_NEW_MOUNT:
-        outcomes = [keeper_is_killed_under_systemd(cluster, f"{a}{turn}", f"{b}{turn}", signal.SIGSTOP, *shape)
-                    for turn, shape in enumerate([(0, None), (0, store), (3, store)])]
-        return any(shows for shows, _ in outcomes), [seen for _, seen in outcomes]
-    outcomes = []
-    for wait in 0, 3:
-        programs, storer = lookers(f"{a}{wait}", f"{b}{wait}"), Program(lambda: store(f"{a}{wait}"), id)
-        (guard,) = guards(cluster)
-        cluster.signal(0, signal.SIGSTOP), time.sleep(wait), os.kill(guard, signal.SIGKILL), time.sleep(3)
-        change(f"{b}{wait}"), [it.go() for it in programs], time.sleep(1), cluster.signal(0, signal.SIGCONT)
-        outcomes.append(verdict(programs)), storer.go(), cluster.wait(cluster.is_ok)
+    outcomes = [keeper_is_killed_under_systemd(cluster, f"{a}{turn}", f"{b}{turn}", signal.SIGSTOP, *shape)
+                for turn, shape in enumerate([(0, None), (0, store), (3, store)])]
     return any(shows for shows, _ in outcomes), [seen for _, seen in outcomes]
 
 
 def frozen_with_the_reserve_too(cluster, a, b, c):
     """As in a paused virtual machine whose programs are the first to run again. The reserve is known by its hold."""
     programs, frozen = lookers(a, b), [cluster.processes[0].pid, *guards(cluster)]
-    if common.IS_NEW_MOUNT:
-        frozen.append(keeper(cluster))
-        [os.kill(it, signal.SIGSTOP) for it in frozen], change(b), [it.go() for it in programs], time.sleep(1)
-        [os.kill(it, signal.SIGCONT) for it in frozen]
-        return verdict(programs)
-    [os.kill(it, signal.SIGSTOP) for it in frozen]
-    if not (tracer := cluster.wait(lambda: int(state(programs[1].pid, "TracerPid")), 10)):
-        raise TimeoutError("there is no reserve")
-    reserve = int(state(tracer, "Tgid"))
-    [os.kill(it, signal.SIGCONT) for it in frozen], change(b), [it.go() for it in programs], verdict(programs)
-    cluster.wait(cluster.is_ok)
-    programs = lookers(f"{a}.again", f"{b}.again")
-    frozen = [cluster.processes[0].pid, *guards(cluster), reserve]
-    [os.kill(it, signal.SIGSTOP) for it in frozen], change(f"{b}.again"), [it.go() for it in programs], time.sleep(1)
+    frozen.append(keeper(cluster))
+    [os.kill(it, signal.SIGSTOP) for it in frozen], change(b), [it.go() for it in programs], time.sleep(1)
     [os.kill(it, signal.SIGCONT) for it in frozen]
     return verdict(programs)
 
 
 main([machine_sleeps, machine_wakes_without_a_network, machine_fails_to_sleep, guard_is_stopped_while_it_holds_programs,
-      guard_is_lost_on_a_node_that_is_cut_off, both_are_killed, and_the_reserve_too, killed_with_a_new_guard, both_are_frozen,
+      guard_is_lost_on_a_node_that_is_cut_off, both_are_killed, and_the_reserve_too, both_are_frozen,
       a_frozen_guard_stops_no_other_work, guard_is_killed_during_a_pause, frozen_with_the_reserve_too])

@@ -7,8 +7,8 @@ from programs import *
 import resource, socket, subprocess
 
 NEW = b"new"
-# On the new mount the store has been overtaken, so its file fails there. A program that has failed says nothing.
-RIGHT = [repr(NEW), *[""] * common.IS_NEW_MOUNT]
+# The store has been overtaken, so its file fails there. A program that has failed says nothing.
+RIGHT = [repr(NEW), ""]
 
 
 def by_splice(fd):
@@ -71,66 +71,6 @@ def more_programs_than_tracers(cluster, a, b, c):
     return copies_through_a_pause(cluster, a, b, lambda: {it: Program(lambda: os.open(a, os.O_RDONLY), by_sendfile) for it in range(100)})
 
 
-def guard_comes_before_other_sessions(cluster, a, b, c):
-    """Beside busy sessions, a guard with an ordinary session's share finds the programs too late. It must outrank them."""
-    save(b, b"o"), contents(a)
-    (guard,) = guards(cluster)
-    is_favoured = lambda: not os.path.exists(path := f"/proc/{guard}/autogroup") or int(open(path).read().split()[-1]) < 0
-    comes_first = bool(cluster.wait(lambda: os.getsid(guard) == guard and is_favoured(), 30))
-    return not comes_first, f"it has a session of its own, which comes first: {comes_first}"
-
-
-def other_work_goes_on(cluster, a, b, c):
-    """A program that has the file open copies another, gets a signal, and has a thread that waits in epoll_wait."""
-    def prepare():
-        signal.signal(signal.SIGUSR1, lambda *_: signals.append(1))
-        poller, _ = select.epoll(), os.open(a, os.O_RDONLY)
-        signal.pthread_sigmask(signal.SIG_BLOCK, [signal.SIGUSR1])
-        poll = in_background(lambda: libc.epoll_wait(poller.fileno(), ctypes.create_string_buffer(16), 1, 5000))
-        signal.pthread_sigmask(signal.SIG_UNBLOCK, [signal.SIGUSR1])
-        return poll
-
-    def look(poll):
-        local = os.memfd_create("local")
-        os.write(local, b"l" * PAGE), poll.join()
-        return by_sendfile(local), poll.result, signals
-    signals, store = [], make_dirty(a, b)
-    storer, program = store(), Program(prepare, look)
-    pause(cluster, b)
-    if not cluster.wait(lambda: state(program.pid, "TracerPid") != "0", 10):
-        return True, "the program was not held"
-    os.kill(program.pid, signal.SIGUSR1), program.go()
-    found = program.answer(15)
-    cluster.signal(0, signal.SIGCONT)
-    is_let_go = cluster.wait(lambda: state(storer.pid, "TracerPid") == "0", 30)
-    storer.go()
-    return (found, is_let_go) != (repr((b"lll", [0], [1])), True), f"during the pause it gave {found}; afterwards all were let go: {is_let_go}"
-
-
-def job_control(cluster, a, b, c):
-    """One job is stopped before the hold, and one during it. Their shell sees just what it has asked for."""
-    def seen(job, flags):
-        return cluster.wait(lambda: os.waitid(os.P_PID, job.pid, flags | os.WNOHANG), 10) is not None
-    store = make_dirty(a, b)
-    early, late, brief = jobs = [Program(lambda: os.open(a, os.O_RDONLY), look) for look in (by_sendfile, by_sendfile, bool)]
-    storer = store()
-    os.kill(early.pid, signal.SIGSTOP)
-    steps = [seen(early, os.WSTOPPED)]
-    pause(cluster, b)
-    steps.append(cluster.wait(lambda: all(state(it.pid, "TracerPid") != "0" for it in jobs), 10))
-    steps.append(not any(os.waitid(os.P_PID, it.pid, os.WSTOPPED | os.WCONTINUED | os.WNOHANG) for it in jobs))
-    for job in late, brief:
-        os.kill(job.pid, signal.SIGSTOP), steps.append(seen(job, os.WSTOPPED))
-    [it.go() for it in jobs], steps.append(brief.answer(1) is None)
-    os.kill(brief.pid, signal.SIGCONT), steps.append(brief.answer(10) == "True")
-    cluster.signal(0, signal.SIGCONT)
-    steps.append(cluster.wait(lambda: all(state(it.pid, "TracerPid") == "0" and state(it.pid) == "T" for it in (early, late)), 30))
-    for job in early, late:
-        os.kill(job.pid, signal.SIGCONT), steps.append(job.answer() == repr(NEW))
-    storer.go()
-    return not all(steps), f"these steps went right: {steps}"
-
-
 def node_is_killed(cluster, a, b, c):
     """A copy that is being held when the node dies is let go, and fails."""
     def look(fd):
@@ -142,11 +82,11 @@ def node_is_killed(cluster, a, b, c):
     program = Program(lambda: os.open(a, os.O_RDONLY), look)
     storer = store()
     pause(cluster, b), program.go(), time.sleep(1), cluster.signal(0, signal.SIGKILL)
-    found = program.answer(1 if common.IS_NEW_MOUNT else 30)
+    found = program.answer(1)
     storer.go(), cluster.processes[0].wait(), cluster.start(0), cluster.wait(lambda: cluster.is_mounted(0))
-    # The new mount waits for the next node.
-    found = found or common.IS_NEW_MOUNT and program.answer()
-    return found not in [repr("an error"), *[repr(NEW)] * common.IS_NEW_MOUNT], f"the copy gave {found}"
+    # The copy waits for the next node.
+    found = found or program.answer()
+    return found not in [repr("an error"), repr(NEW)], f"the copy gave {found}"
 
 
 def fatal_signals(cluster, a, b, c):
@@ -183,23 +123,6 @@ def threads_for_many_dirty_files(cluster, a, b, c):
     return count > 1500, f"the guard had {count} threads"
 
 
-def waiting_read(cluster, a, b, c):
-    """On a node that is cut off, a read waits for over 10 s. The hold interrupts it, but that is no signal to the program."""
-    def prepare():
-        return os.open(a, os.O_RDONLY)
-
-    def look(fd):
-        return libc.pread(fd, ctypes.create_string_buffer(3), ctypes.c_size_t(3), ctypes.c_long(0))
-    save(b, b"o" * PAGE)
-    program = Program(prepare, look)
-    others = [cluster.processes[it].pid for it in (1, 2)]
-    [os.kill(it, signal.SIGSTOP) for it in others], time.sleep(3), program.go(), time.sleep(0.5)
-    held = common.run("larkfs", "before-sleep", cluster.mounts[0])[0] == 0 and state(program.pid, "TracerPid") != "0"
-    time.sleep(12), [os.kill(it, signal.SIGCONT) for it in others], common.run("larkfs", "after-sleep", cluster.mounts[0])
-    found = program.answer()
-    return not held or found != "3", f"the program was held: {held}; its read gave {found}"
-
-
 def sent_descriptor(cluster, a, b, c):
     """Two programs take a descriptor of the file only during the pause. One of them has been sent it before."""
     def receiver(end):
@@ -217,44 +140,6 @@ def sent_descriptor(cluster, a, b, c):
     return copies_through_a_pause(cluster, a, b, programs)
 
 
-def sent_beside_another_mount(cluster, a, b, c):
-    """The guard of a mount that the receiver cannot see is holding programs. It must leave this one to the first mount's guard."""
-    def leave_other_mount():
-        CLONE_NEWNS, MNT_DETACH = 0x20000, 2
-        assert libc.unshare(CLONE_NEWNS) == 0 and libc.umount2(os.fsencode(cluster.mounts[2]), MNT_DETACH) == 0
-
-    def programs():
-        near, far = socket.socketpair()
-        receiver = Program(leave_other_mount, lambda _: by_sendfile(socket.recv_fds(far, 1, 1)[1][0]))
-        far.close(), socket.send_fds(near, [b"."], [fd := os.open(a, os.O_RDONLY)]), os.close(fd)
-        user = Program(lambda: os.open(c, os.O_RDONLY), id)
-        common.run("larkfs", "before-sleep", cluster.mounts[2]), user.go()
-        if state(user.pid, "TracerPid") == "0":
-            raise TimeoutError("the other mount's guard holds nobody")
-        return {"receiver": receiver}
-    outcome = copies_through_a_pause(cluster, a, b, programs)
-    common.run("larkfs", "after-sleep", cluster.mounts[2])
-    return outcome
-
-
-def service_manager_of_a_container(cluster, a, b, c):
-    """It keeps descriptors in a socket for good. If it were held, no guard in the container could hold what it starts."""
-    def start():
-        CLONE_NEWPID, PR_SET_NAME = 0x20000000, 15
-        near, far = socket.socketpair()
-        assert libc.unshare(CLONE_NEWPID) == 0
-        manager = Program(lambda: libc.prctl(PR_SET_NAME, b"systemd"), id)
-        far.close(), socket.send_fds(near, [b"."], [0])
-        return manager
-    save(b, b"o")
-    container = Program(start, lambda manager: (state(manager.pid, "TracerPid"), manager.go())[0])
-    user = Program(lambda: os.open(a, os.O_RDONLY), id)
-    common.run("larkfs", "before-sleep", cluster.mounts[0]), container.go()
-    found = container.answer(), state(user.pid, "TracerPid") != "0"
-    common.run("larkfs", "after-sleep", cluster.mounts[0]), user.go()
-    return found != (repr("0"), True), f"its tracer, and whether a user of the mount was held: {found}"
-
-
 def debugged_program(cluster, a, b, c):
     """A thread can have only one tracer. One of the programs blocks every signal that it can."""
     def prepare(blocks_signals):
@@ -270,5 +155,5 @@ def debugged_program(cluster, a, b, c):
     return copies_through_a_pause(cluster, a, b, lambda: {it: Program(lambda: prepare(it), by_sendfile) for it in (False, True)})
 
 
-main([every_road, more_programs_than_tracers, guard_comes_before_other_sessions, other_work_goes_on, job_control, node_is_killed, fatal_signals,
-      threads_for_many_dirty_files, waiting_read, sent_descriptor, sent_beside_another_mount, service_manager_of_a_container, debugged_program])
+main([every_road, more_programs_than_tracers, node_is_killed, fatal_signals,
+      threads_for_many_dirty_files, sent_descriptor, debugged_program])

@@ -4,7 +4,7 @@ Exits 1 if a program sees what it would not have seen without the hold, or is gi
 """
 from programs import *
 
-import contextlib, errno, resource, socket, subprocess
+import contextlib, resource, socket
 
 NEW, long = b"new", ctypes.c_long
 
@@ -30,72 +30,10 @@ def paused(cluster, b, start_storer, *to_be_held):
         cluster.signal(0, signal.SIGCONT), program.go()
 
 
-def waits_are_not_interrupted(cluster, a, b, c):
-    """A traced process is woken even by the signals that it ignores, such as those for the ends of its children or a new size of its window."""
-    def wait():
-        return libc.epoll_wait(poller.fileno(), ctypes.create_string_buffer(16), 1, -1) < 0 and ctypes.get_errno()
-
-    def look(_):
-        waiters = [in_background(wait) for _ in range(4)]
-        signal.pthread_sigmask(signal.SIG_BLOCK, [signal.SIGWINCH])
-        for turn in range(1000):
-            os.kill(os.getpid(), signal.SIGWINCH), time.sleep(0.001 * (turn % 2))
-        return [it.result[0] for it in waiters if it.result]
-    start, poller = storer(a, b), select.epoll()
-    program = Program(lambda: os.open(a, os.O_RDONLY), look)
-    with paused(cluster, b, start, program):
-        program.go()
-        found = program.answer(15)
-    return found != "[]", f"the waits failed with {found}"
-
-
-def handlers_still_interrupt(cluster, a, b, c):
-    """And a program that is run meanwhile gets the rights of its owner."""
-    def look(_):
-        signal.signal(signal.SIGALRM, lambda *_: None), signal.alarm(1)
-        failure = libc.epoll_wait(poller.fileno(), ctypes.create_string_buffer(16), 1, -1) < 0 and ctypes.get_errno()
-        os.write(into, b"%d " % failure), os.dup2(into, 1), os.setuid(4321)
-        os.execve(tool, ["id", "-u"], {})
-    start, poller, (out, into) = storer(a, b), select.epoll(), os.pipe()
-    os.mkdir(place := cluster.home / "tools"), common.run("mount", "-t", "tmpfs", "tools", place)
-    os.chmod(shutil.copy(shutil.which("id"), place), 0o4755)
-    tool = os.open(place / "id", os.O_RDONLY)
-    cluster.volumes.append(place)
-    program = Program(lambda: os.set_inheritable(os.open(a, os.O_RDONLY), True), look)
-    with paused(cluster, b, start, program):
-        program.go()
-        found = b""
-        while not found.endswith(b"\n") and select.select([out], [], [], 15)[0]:
-            found += os.read(out, 99)
-    return found != b"%d 0\n" % errno.EINTR, f"the wait's error and the user were {found}"
-
-
-def long_write(cluster, a, b, c):
-    """A program is waiting in one write to a pipe when the hold begins."""
-    start, (out, into) = storer(a, b), os.pipe()
-    program = Program(lambda: os.open(a, os.O_RDONLY), lambda _: os.write(into, bytes(MIB)))
-    os.close(into), program.go()
-    with paused(cluster, b, start, program):
-        while os.read(out, MIB) and not select.select([program.reports], [], [], 0.1)[0]:
-            pass
-    return (found := program.answer()) != repr(MIB), f"it wrote {found} of {MIB} bytes"
-
-
-def new_debugger(cluster, a, b, c):
-    start = storer(a, b)
-    program = Program(lambda: os.open(a, os.O_RDONLY), id)
-    with paused(cluster, b, start, program):
-        debugger = Program(lambda: None, lambda _: libc.ptrace(0x4206, program.pid, None, None))
-        debugger.go()
-        found = debugger.answer()
-    program.go()
-    return found != "0", f"attaching to the program gave {found}"
-
-
 def copy_through_a_pause(cluster, b, start_storer, program):
     with paused(cluster, b, start_storer):
         program.go(), time.sleep(2)
-    return (found := program.answer()) not in [repr(NEW), *[""] * common.IS_NEW_MOUNT], f"the copy gave {found}"
+    return (found := program.answer()) not in [repr(NEW), ""], f"the copy gave {found}"
 
 
 def taken_descriptor(cluster, a, b, c):
@@ -188,5 +126,5 @@ def beside_an_exec(cluster, a, b, c):
     return found is not None, f"during the pause the copy gave {found}"
 
 
-main([waits_are_not_interrupted, handlers_still_interrupt, long_write, new_debugger, taken_descriptor, registered_file,
+main([taken_descriptor, registered_file,
       held_by_another_mount, receiver_sees_only_another_mount, starved_guard, long_search, beside_an_exec])

@@ -68,4 +68,4 @@ def with_the_usual_room(cluster, a, b, c):
     return punches(cluster, a, b, c, has_room=True)
 
 
-main([punches, debugged_punches, with_the_usual_room])
+main([debugged_punches, with_the_usual_room])

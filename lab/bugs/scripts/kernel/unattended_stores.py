@@ -259,7 +259,7 @@ def killed_beside_a_live_mapper(cluster, a, b, c):
 def live_stores_beside_one_that_goes(cluster, a, b, c, end):
     """A live program stores, and its node is paused. Another writer there then ends, and a second machine stores all over the rest of their pages.
 
-    Unless its `close` fails, the live program's store must be saved. Without a kill, it must be saved in any case, except on the new mount.
+    Unless its `close` fails, the live program's store must be saved.
     """
     def live():
         map = Map(fd := os.open(a, os.O_RDWR), 4 * PAGE)
@@ -282,7 +282,7 @@ def live_stores_beside_one_that_goes(cluster, a, b, c, end):
     os.kill(goes, end) if end else os.write(let_leave, b".")
     time.sleep(1), cluster.signal(0, signal.SIGCONT), os.waitpid(goes, 0), time.sleep(3), os.write(let_close, b".")
     is_told, byte = os.waitpid(stays, 0)[1] != 0, contents(c, 0, 1)
-    return byte != b"s" and not ((end or common.IS_NEW_MOUNT) and is_told), f"the byte is {byte}, and the `close` has {'failed' if is_told else 'succeeded'}"
+    return byte != b"s" and not is_told, f"the byte is {byte}, and the `close` has {'failed' if is_told else 'succeeded'}"
 
 
 def live_stores_beside_a_killed_program(cluster, a, b, c):

@@ -89,8 +89,8 @@ def through_a_pause(cluster, a, b, c):
     save(b, b"N" * 1000, 2000)
     time.sleep(2)
     cluster.signal(0, signal.SIGCONT)
-    # On the new mount the store has been overtaken, and fails.
-    libc.close(fd) if common.IS_NEW_MOUNT else os.close(fd)
+    # The store has been overtaken, and fails.
+    libc.close(fd)
     return verdict(c)
 
 

@@ -4,7 +4,7 @@ only keeps locking."""
 
 import time
 
-from common import IS_NEW_MOUNT, say
+from common import say
 from mounts import IS_CONTROL, Program, judge
 
 WORK = """
@@ -24,7 +24,7 @@ def case(cluster):
     for number, program in enumerate(programs):
         open(path := f"{cluster.mounts[1]}/table{number}", "w").close()
         program(WORK), program.begin(f"work('{path}', '{stop}', {not IS_CONTROL})")
-    for _ in range(4 if IS_NEW_MOUNT else 0):
+    for _ in range(4):
         time.sleep(1)
         cluster.processes[1].kill(), cluster.processes[1].wait(), cluster.start(1)
         assert cluster.wait(lambda: cluster.is_mounted(1))

@@ -4,7 +4,7 @@ control gives it another name."""
 import os
 from pathlib import Path
 
-from common import IS_NEW_MOUNT, run, say
+from common import run, say
 from mounts import IS_CONTROL, as_user, attempt, judge, open_to_users
 
 
@@ -22,7 +22,7 @@ def case(cluster):
     say("the rename gives", as_user(2002, forge))
     after = attempt((there / ".snapshot/monday/scene").read_text)
     say(f"another machine read {before!r} in the snapshot, now reads {after!r}, and lists {os.listdir(there)}")
-    return IS_NEW_MOUNT and after != before
+    return after != before
 
 
 judge(case, 3)

@@ -6,7 +6,7 @@ import os
 import signal
 import time
 
-from common import IS_NEW_MOUNT, run, say
+from common import run, say
 from mounts import IS_CONTROL, Program, attempt, judge
 
 
@@ -18,7 +18,7 @@ def case(cluster):
         )
         is None
     )
-    if IS_NEW_MOUNT and not IS_CONTROL:
+    if not IS_CONTROL:
         os.kill(int((cluster.disk(1) / "data/keeper").read_text().split()[0]), signal.SIGTERM)
     time.sleep(5)
     say(

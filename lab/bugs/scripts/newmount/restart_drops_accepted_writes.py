@@ -6,7 +6,7 @@ import os
 import time
 from pathlib import Path
 
-from common import IS_NEW_MOUNT, say
+from common import say
 from mounts import IS_CONTROL, attempt, judge, restart
 
 
@@ -28,7 +28,7 @@ def case(cluster):
     for number in range(24):
         paths = [Path(it, f"scene{number}") for it in cluster.mounts[:2]]
         multiprocessing.Process(target=save, args=(*paths, failures), daemon=True).start()
-    has_restarts = IS_NEW_MOUNT and not IS_CONTROL
+    has_restarts = not IS_CONTROL
     end = time.time() + (120 if has_restarts else 30)
     while time.time() < end and failures.empty():
         if has_restarts:

@@ -1,15 +1,10 @@
 """`new-mount` is taken out of a node's configuration file, and `larkfs restart` is run. It must keep a program's open
 file, or else leave the node as it was. The control leaves the file as it is."""
 
-import os
 import time
 
-import common
 from common import run, say
 from mounts import IS_CONTROL, Cluster, Program, judge
-
-os.environ.pop("LARKFS_NEW_MOUNT", None)
-common.IS_NEW_MOUNT = True
 
 
 class Configured(Cluster):

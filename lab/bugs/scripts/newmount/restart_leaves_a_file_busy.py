@@ -6,7 +6,7 @@ import subprocess
 import time
 from pathlib import Path
 
-from common import IS_NEW_MOUNT, say
+from common import say
 from mounts import IS_CONTROL, attempt, judge, restart
 
 
@@ -16,7 +16,7 @@ def case(cluster):
     script.write_text("#!/bin/sh\n"), script.chmod(0o755)
     lines = [tool] * 4 + [f": >> {script}"] * 4
     programs = [subprocess.Popen(["sh", "-c", f"while [ ! -e {stop} ]; do {it}; done"]) for it in lines]
-    for _ in range(0 if IS_CONTROL or not IS_NEW_MOUNT else 5):
+    for _ in range(0 if IS_CONTROL else 5):
         time.sleep(0.5), restart(cluster, 0)
     time.sleep(1), stop.touch()
     assert [it.wait() for it in programs] == [0] * len(lines)

@@ -10,7 +10,7 @@ import sys
 import time
 from pathlib import Path
 
-from common import IS_NEW_MOUNT, say
+from common import say
 from mounts import IS_CONTROL, judge, restart
 
 LOGS, RECORD_BYTES, RECORDS_MAX = 6, 32, 5000
@@ -85,7 +85,7 @@ def one_round(cluster, has_restart):
 
 def case(cluster):
     for number in range(1, 21):  # noqa: B007
-        if is_broken := one_round(cluster, IS_NEW_MOUNT and not IS_CONTROL):
+        if is_broken := one_round(cluster, not IS_CONTROL):
             break
     say("rounds:", number)
     return is_broken

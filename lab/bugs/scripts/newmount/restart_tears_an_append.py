@@ -7,7 +7,7 @@ import re
 import time
 from pathlib import Path
 
-from common import IS_NEW_MOUNT, say
+from common import say
 from mounts import IS_CONTROL, judge, restart
 
 LOGS, RECORD_BYTES = 10, 3000
@@ -54,7 +54,7 @@ def one_round(cluster, has_restart):
 
 
 def case(cluster):
-    has_restart = IS_NEW_MOUNT and not IS_CONTROL
+    has_restart = not IS_CONTROL
     end, rounds = time.time() + (120 if has_restart else 40), 0
     while time.time() < end and not (is_broken := one_round(cluster, has_restart)):
         rounds += 1

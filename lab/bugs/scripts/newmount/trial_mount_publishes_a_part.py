@@ -1,12 +1,12 @@
 """A default machine dies amid three saves. A trial machine renames one to a free name, links one, and moves the third's
-directory. Each must be refused (P7d). `control`: the second machine has the default mount too."""
+directory. Each must be refused (P7d)."""
 
 import os
 import signal
 from pathlib import Path
 
 from common import say
-from mounts import IS_CONTROL, Program, attempt, judge
+from mounts import Program, attempt, judge
 
 
 def case(cluster):
@@ -23,4 +23,4 @@ def case(cluster):
     return b"head" in found
 
 
-judge(case, "dddd" if IS_CONTROL else "dndd")
+judge(case, 4)

@@ -6,7 +6,7 @@ import subprocess
 import threading
 from pathlib import Path
 
-from common import IS_NEW_MOUNT, Cluster, judge, run, say
+from common import Cluster, judge, run, say
 
 
 def seems_empty(place: str) -> bool:
@@ -39,16 +39,6 @@ def case(cluster: Cluster) -> bool:
     start()
     is_over.set()
     faults = {"it seemed empty": was_empty.is_set(), "it took a save while stopped": has_saved}
-    if not IS_NEW_MOUNT:
-        faults["mounts pile up"] = Path("/proc/self/mounts").read_text().count(f" {place} ") != 1
-        run("umount", "-l", "-c", place)
-        cluster.processes[2].wait()
-        faults["it seemed empty after an umount"] = seems_empty(place)
-        # As after a power cut: the directory is bare, and the cluster is not there yet.
-        for index in 0, 1:
-            cluster.processes[index].kill()
-        cluster.start(2)
-        faults["it seemed empty while its node waited"] = not cluster.wait(lambda: not seems_empty(place), 30)
     say(faults)
     return any(faults.values())
 

@@ -8,7 +8,6 @@ from programs import *
 
 import errno
 
-ACL = "system.posix_acl_access"
 
 
 def outcome(call):
@@ -72,15 +71,4 @@ def idle_writer(cluster, a, b, c):
     return (answer := ask(stranger)) == "'EIO'", f"the stranger's unlock gave {answer}"
 
 
-def new_acl(cluster, a, b, c):
-    def acl(user):
-        OWNER, USER, GROUP, MASK, OTHERS = 1, 2, 4, 16, 32
-        entries = (struct.pack("HHi", tag, 4, user if tag == USER else -1) for tag in (OWNER, USER, GROUP, MASK, OTHERS))
-        return struct.pack("I", 2) + b"".join(entries)
-    save(f"{a}.data", b"old"), os.setxattr(f"{a}.data", ACL, acl(1001))
-    holder = Program(lambda: locked(a, fcntl.flock), lambda _: outcome(lambda: os.getxattr(f"{a}.data", ACL) == acl(1002)))
-    take_over(cluster, b, fcntl.flock, lambda: os.setxattr(f"{b}.data", ACL, acl(1002)))
-    return (answer := ask(holder)) == "True", f"the holder was shown the new ACL: {answer}"
-
-
-main([writer_that_never_locked, idle_writer, new_acl])
+main([writer_that_never_locked, idle_writer])

@@ -4,14 +4,13 @@ Exits 1 if that succeeds and a load finds only a part, 0 if not, 2 if the case c
 """
 import os, signal
 from pathlib import Path
-from common import IS_NEW_MOUNT, judge, say
+from common import judge, say
 
 
 def case(c):
     there = Path(c.mounts[0])
-    # The new mount refuses only a move that replaces a file.
-    if IS_NEW_MOUNT:
-        (there / "frame").write_bytes(b"yesterday")
+    # Only a move that replaces a file is refused.
+    (there / "frame").write_bytes(b"yesterday")
     fd = os.open(f"{c.mounts[4]}/draft", os.O_WRONLY | os.O_CREAT)
     os.write(fd, b"first half"), os.fsync(fd), os.write(fd, b", second half")
     c.processes[4].send_signal(signal.SIGSTOP)

@@ -284,38 +284,6 @@ def restart_with_stopped_reserves(cluster, a):
     [os.kill(it, signal.SIGCONT) for it in reserves], [end(it) for it in programs]
 
 
-def beside_a_stopped_reserve(cluster, a, b, c):
-    with restart_with_stopped_reserves(cluster, a):
-        (reader := Program(list, lambda _: (save(f"{a}.new", b"n"), contents(f"{a}.new"))[1])).go()
-        answer = reader.answer(60)
-    return answer != "b'n'", f"a read on the new mount gave {answer}"
-
-
-def killed_beside_a_stopped_reserve(cluster, a, b, c):
-    with restart_with_stopped_reserves(cluster, a):
-        (node := cluster.processes[0]).kill()
-        has_ended = cluster.wait(lambda: node.poll() is not None, 5)
-    crash(cluster)
-    return not has_ended, f"the killed node has ended: {has_ended}"
-
-
-def told_to_stop_after_a_restart(cluster, a, b, c):
-    """Any thread may get a process's signal. Linux tries first the one whose number `kill` was given."""
-    def is_keeper(thread):
-        with contextlib.suppress(OSError):
-            return (thread / "comm").read_text() == "old-handles\n"
-    save(a, b"o")
-    programs = [Program(lambda: os.open(a, os.O_RDONLY), list), Program(lambda: fcntl.flock(os.open(a, os.O_RDONLY), fcntl.LOCK_EX), list)]
-    crash(cluster)
-    node = cluster.processes[0]
-    keepers = lambda: [int(it.name) for it in Path(f"/proc/{node.pid}/task").iterdir() if is_keeper(it)]
-    assert cluster.wait(keepers)
-    os.kill(keepers()[0], signal.SIGTERM)
-    has_ended = cluster.wait(lambda: node.poll() is not None, 60)
-    [end(it) for it in programs], crash(cluster)
-    return not has_ended, f"the node has ended: {has_ended}"
-
-
 def exchanged_with_the_opener(cluster, a, b, c):
     def open_for_a_child():
         descriptor, (hear, tell) = os.open(a, os.O_RDONLY), os.pipe()
@@ -400,5 +368,4 @@ def forgotten_by_a_new_run(cluster, a, b, c):
 
 main([thread, process, epoll, many_descriptors, endless_descriptors, waiter, heir_of_a_waiter, sent, exchanged, shell, shell_beside_an_heir,
       sent_after_a_restart, handed_over_after_a_restart, sent_before_a_restart, handed_over_before_a_restart,
-      beside_a_stopped_reserve, killed_beside_a_stopped_reserve, told_to_stop_after_a_restart,
       exchanged_with_the_opener, sent_beside_slow_looks, sent_with_slow_looks, forgotten_by_a_new_run])

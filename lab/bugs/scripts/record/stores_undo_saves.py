@@ -4,7 +4,7 @@ Node 1 writes 8 bytes, with fsync. Node 0 never stores to those. Node 2 reads th
 Give the names of cases to run only those. Exits 1 if a saved write is lost, 0 if none is, 2 if the case could not be set up.
 """
 import contextlib, ctypes, mmap, os, shutil, signal, sys, tempfile, threading, time
-from common import IS_NEW_MOUNT, Cluster, say
+from common import Cluster, say
 
 OLD, NEW = b"old-old-", b"SAVED!!!"
 LIBC = ctypes.CDLL(None)
@@ -32,8 +32,8 @@ def read(c, name, at=0):
 
 def ending(c, name, fd, pages, at=0):
     for close in pages.close, lambda: os.close(fd):
-        # On the new mount, the stores of a node that was away fail.
-        with contextlib.suppress(*[OSError] * (IS_NEW_MOUNT and name == "paused")):
+        # The stores of a node that was away fail.
+        with contextlib.suppress(*[OSError] * (name == "paused")):
             close()
     return read(c, name, at) != NEW, f"node 2 reads {read(c, name, at)}"
 

@@ -33,7 +33,7 @@ def case(cluster):
     os.kill(filler.pid, signal.SIGKILL), time.sleep(3)
     node.kill()
     has_ended = cluster.wait(lambda: node.poll() is not None, 60)
-    if has_ended and common.IS_NEW_MOUNT:
+    if has_ended:
         # The call waits for the next node.
         [cluster.processes[other].send_signal(signal.SIGCONT) for other in (1, 2)], cluster.start(0)
     answer = writer.answer(30)

@@ -23,7 +23,7 @@ def case(cluster):
     time.sleep(8), writer.go(), time.sleep(3)
     node.kill()
     has_ended = cluster.wait(lambda: node.poll() is not None, 30)
-    if has_ended and common.IS_NEW_MOUNT:
+    if has_ended:
         # The call waits for the next node.
         [cluster.processes[other].send_signal(signal.SIGCONT) for other in (1, 2)], cluster.start(0)
     has_returned = writer.answer(10) is not None

@@ -5,7 +5,7 @@ until the stop gives up, or if the write is lost.
 """
 import mmap, os, signal, time
 from pathlib import Path
-from common import IS_NEW_MOUNT, judge, say
+from common import judge, say
 
 
 def case(c):
@@ -20,7 +20,7 @@ def case(c):
     os.write(log, b"a line")
     c.processes[1].send_signal(signal.SIGSTOP)
     c.processes[4].terminate()
-    while "stopping" not in (c.home / "4.log").read_text() if IS_NEW_MOUNT else c.is_mounted(4):
+    while "stopping" not in (c.home / "4.log").read_text():
         time.sleep(0.002)
     time.sleep(0.02)
     try:

@@ -2,7 +2,7 @@
 """Writes under locks are dropped, because another node takes those locks during a pause. No call may vouch for the files."""
 import fcntl, os, signal, subprocess
 from pathlib import Path
-from common import IS_NEW_MOUNT, judge, say
+from common import judge, say
 
 FAMILIES = fcntl.flock, fcntl.lockf
 
@@ -38,7 +38,7 @@ def case(cluster):
         if (there / name).read_bytes():
             say(f"{name}: the write was saved before the pause")
             continue
-        failed["rename"] = all(fails(os.rename, here / name, here / new) for new in ["scene"] + ["scene" if IS_NEW_MOUNT else "other"] * 2)
+        failed["rename"] = all(fails(os.rename, here / name, here / new) for new in ["scene"] * 3)
         failed["fsync"] = failed["rename"] and fails(os.fsync, os.open(here / name, os.O_RDONLY))
         say(f"{name}: failed: {failed}")
         is_bug |= not all(failed.values())

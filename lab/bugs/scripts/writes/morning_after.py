@@ -4,7 +4,7 @@ The files of the first must be free of marks. Those of the second can be recover
 """
 import signal, sqlite3, subprocess, sys
 from pathlib import Path
-from common import IS_NEW_MOUNT, judge, run, say
+from common import judge, run, say
 
 WORK = """
 import mmap, os, sqlite3, sys, time
@@ -32,12 +32,9 @@ def case(cluster):
     cluster.stop(3)
     cluster.processes[4].send_signal(signal.SIGKILL)
     [(program.kill(), program.wait()) for program in programs]
-    commands = ["echo again > killed/job && touch scene && mv killed/job scene", "! mv killed/log killed/log.1"]
-    commands += ["! sync killed/log && mv killed/log killed/log.1", "! mv killed old && ! mv killed old"]
-    commands += [f"grep -q 'is not moved.*\"killed/mapped\"' {cluster.home}/0.log", "! find killed -type f -exec sync {} + && mv killed old"]
-    if IS_NEW_MOUNT:
-        commands[1:] = ["mv killed/log killed/log.1", "! mv killed/log.1 scene", "! sync killed/log.1 && ! mv killed/log.1 scene && touch killed/log.1 && mv killed/log.1 scene"]
-        commands += ["mv killed old", "! mv old/mapped scene", f"grep -q 'replaces no other.*mapped' {cluster.home}/0.log"]
+    commands = ["echo again > killed/job && touch scene && mv killed/job scene"]
+    commands += ["mv killed/log killed/log.1", "! mv killed/log.1 scene", "! sync killed/log.1 && ! mv killed/log.1 scene && touch killed/log.1 && mv killed/log.1 scene"]
+    commands += ["mv killed old", "! mv old/mapped scene", f"grep -q 'replaces no other.*mapped' {cluster.home}/0.log"]
     commands += [f"sync stopped/{name} && mv stopped/{name} scene" for name in ("log", "job", "mapped")]
     outcomes = {command: run("sh", "-c", command, cwd=top) for command in commands}
     failures = {command: output for command, (status, output) in outcomes.items() if status != 0}

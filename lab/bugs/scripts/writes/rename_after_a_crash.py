@@ -6,7 +6,7 @@ A healthy node's log must be whole after another node has rotated it, also one t
 """
 import mmap, os, signal
 from pathlib import Path
-from common import IS_NEW_MOUNT, judge, run, say
+from common import judge, run, say
 
 
 def case(cluster):
@@ -21,8 +21,7 @@ def case(cluster):
     os.write(new, b"first half"), os.fsync(new), os.write(new, b"second half")
     cluster.processes[4].send_signal(signal.SIGKILL)
     refused = [run("mv", there / "new", there / "scene")[0] == 1, run("ln", there / "new", there / "linked")[0] == 1]
-    if IS_NEW_MOUNT:
-        refused[1] = not refused[1] and run("mv", there / "linked", there / "scene")[0] == 1
+    refused[1] = not refused[1] and run("mv", there / "linked", there / "scene")[0] == 1
     cluster.stop(4)
     cluster.start(4)
     assert cluster.wait(lambda: cluster.is_mounted(4))

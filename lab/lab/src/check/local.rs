@@ -41,7 +41,7 @@ pub struct Local {
     /// A new directory, kept with its records, logs and verdict if the check fails [default: a temporary one]
     #[arg(long)]
     dir: Option<PathBuf>,
-    /// The faults, in turn [default: all but the upgrades; restart needs the new mount; those of links and disks need root]
+    /// The faults, in turn [default: all but the upgrades; those of links and disks need root]
     #[arg(long, value_delimiter = ',')]
     faults: Vec<Drill>,
     /// How many times to go through them
@@ -107,7 +107,6 @@ impl Local {
             });
             self.faults.retain(|&drill| self.zones > 0 || drill != Drill::ZoneLoss);
             self.faults.retain(|&drill| !matches!(drill, Drill::Upgrade | Drill::UpgradeByStops));
-            self.faults.retain(|&drill| larkfs_cluster::is_new_mount() || drill != Drill::Restart);
         }
         let temporary = || env::temp_dir().join(format!("larkfs-check-{:08x}", fastrand::u32(..)));
         let dir = self.dir.clone().unwrap_or_else(temporary);

@@ -116,7 +116,7 @@ impl Load {
 impl Recorder {
     fn open(&self) -> Result<(Recording, PathBuf, Plan)> {
         let plan = Plan {
-            new_mount: larkfs_cluster::is_new_mount_on(self.node),
+            new_mount: true,
             nodes: self.nodes,
             workers_per_node: self.load.workers,
             pause: Duration::from_millis(self.load.pause_ms),
@@ -135,11 +135,11 @@ pub fn read_records(records: &[PathBuf]) -> Result<Vec<Line>> {
     Ok(records.iter().map(read).collect::<Result<Vec<_>>>()?.concat())
 }
 
-/// Has a history judged by the mounts that the environment names.
+/// Has a history judged as one of real mounts.
 pub fn on_these_mounts(history: History) -> History {
     let nodes = history.events.iter().map(|event| event.node + 1).max().unwrap_or(0);
-    let new_mounts = (0..nodes).filter(|&node| larkfs_cluster::is_new_mount_on(node)).collect();
-    History { new_mounts, buffered_reads: larkfs_cluster::is_new_mount(), ..history }
+    let new_mounts = (0..nodes).collect();
+    History { new_mounts, buffered_reads: true, ..history }
 }
 
 impl Step {

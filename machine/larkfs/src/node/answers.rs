@@ -5,7 +5,6 @@ use std::rc::Rc;
 use std::time::Duration;
 
 use anyhow::{Context, Result};
-use larkfs_fuse::Bridge;
 use larkfs_host::rpc::Rpc;
 use larkfs_host::{Host, Readings};
 use larkfs_node::{Node, Status, refound};
@@ -24,13 +23,13 @@ const LOOK_INTERVAL: Duration = Duration::from_millis(10);
 pub(super) fn answer(parts: &Rc<Parts>, host: &Host, request: Request, replier: Replier) {
     let parts = parts.clone();
     host.spawn(async move {
-        let Parts { rpc, bridge, new_mount, node, began, .. } = &*parts;
+        let Parts { rpc, mount, node, began } = &*parts;
         while node.get().is_none() && rpc.host().now() < *began + JOINING_TIME {
             rpc.host().sleep(LOOK_INTERVAL).await;
         }
-        let (node, mount) = (node.get().cloned(), new_mount.clone());
         let is_last = matches!(request, Request::StopAll);
-        let answer = carry_out(node, rpc, bridge, mount, request).await.map_err(|error| error.to_string());
+        let answer =
+            carry_out(node.get().cloned(), rpc, mount, request).await.map_err(|error| error.to_string());
         match answer {
             // Not deferred, since the process may end as soon as this step has.
             Ok(answer) if is_last => replier.reply_and_hold_until_exit(answer),
@@ -42,8 +41,7 @@ pub(super) fn answer(parts: &Rc<Parts>, host: &Host, request: Request, replier: 
 async fn carry_out(
     node: Option<Node>,
     rpc: &Rpc,
-    bridge: &Bridge,
-    mount: Option<Rc<larkfs_mount::Logic>>,
+    mount: &Rc<larkfs_mount::Logic>,
     request: Request,
 ) -> Result<Value> {
     let node = || {
@@ -76,12 +74,10 @@ async fn carry_out(
             Ok(node) => node.refound(&gone, is_confirmed).await?,
             Err(_) => refound(rpc, &gone, is_confirmed).await?,
         }),
-        Request::PrepareForSleep if let Some(mount) = mount => json!(mount.prepare_for_sleep().await),
-        Request::Wake if let Some(mount) = mount => json!(mount.wake()),
-        Request::PrepareForSleep => json!(bridge.prepare_for_sleep().await),
+        Request::PrepareForSleep => json!(mount.clone().prepare_for_sleep().await),
+        Request::Wake => json!(mount.wake()),
         Request::History => json!(node().map(drop)?),
         Request::Restart { .. } | Request::ServingVersion => unreachable!("the main thread answers these"),
-        Request::Wake => json!(bridge.wake().await),
         Request::Petition(petition) => json!(operator()?.petition(&petition).await?),
     })
 }

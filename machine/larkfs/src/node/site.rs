@@ -4,7 +4,7 @@
 use std::io::ErrorKind;
 use std::net::{SocketAddr, TcpListener};
 
-use anyhow::{Context, Result, ensure};
+use anyhow::{Context, Result};
 use larkfs_host::disk::Disk;
 use larkfs_net::{Network, Threads};
 use larkfs_node::{Config, Lodging};
@@ -16,7 +16,7 @@ use crate::options::NodeOptions;
 use crate::{address, key_file};
 
 pub struct Site {
-    pub new_mount: Option<larkfs_mount::Mount>,
+    pub mount: larkfs_mount::Mount,
     pub disk: DataDirectory,
     pub network: Network,
     pub threads: Threads,
@@ -59,16 +59,7 @@ impl Site {
         };
         let http = options.http.map_or(Ok(None), bind_http)?;
 
-        if options.new_mount {
-            larkfs_mount::check_needs(options.risk_wrong_answers)?;
-        } else {
-            let dir = larkfs_fuse::check(&options.mount)?;
-            ensure!(
-                !disk.path().starts_with(dir),
-                "the mount would hide the data directory: choose a --data outside --mount"
-            );
-            larkfs_fuse::check_needs(options.risk_wrong_answers)?;
-        }
+        larkfs_mount::check_needs(options.risk_wrong_answers)?;
         let mut config = options.config(&disk, seeds)?;
         let (path, depth) = (disk.path().as_os_str().as_encoded_bytes(), fstab::mount_depth(disk.path()));
         config.settings.lodging = Lodging::new(home::hardware().as_deref(), path, depth)
@@ -85,16 +76,13 @@ impl Site {
         {
             tracing::warn!(%error, "cannot note the data disk beside the configuration file: list it in /etc/fstab");
         }
-        let mount = || {
-            larkfs_mount::Mount::open(
-                &options.mount,
-                disk.path(),
-                home::has_joined(&disk),
-                options.boot_wait,
-                options.risk_wrong_answers,
-            )
-        };
-        let new_mount = options.new_mount.then(mount).transpose()?;
-        Ok(Site { new_mount, disk, network, threads, address, address_watch, http, listener, config })
+        let mount = larkfs_mount::Mount::open(
+            &options.mount,
+            disk.path(),
+            home::has_joined(&disk),
+            options.boot_wait,
+            options.risk_wrong_answers,
+        )?;
+        Ok(Site { mount, disk, network, threads, address, address_watch, http, listener, config })
     }
 }

@@ -66,7 +66,6 @@ impl Predecessor {
     pub(super) fn agree_to_replace(&self, options: &NodeOptions) -> Result<()> {
         let (format, level) = (DiskFormat(self.disk_format), self.cluster_level);
         self.layout.check()?;
-        ensure!(options.new_mount, "`new-mount` is no longer set, which needs a stop and a start");
         ensure!(format.is_readable(), "it cannot read a data directory of format {format}");
         ensure!(
             (Level::OLDEST_SPOKEN..=Level::NEWEST).contains(&level),

@@ -83,9 +83,6 @@ fn top_names_the_busy_node_and_file() {
 
 #[test]
 fn top_names_the_machine_the_user_and_the_directory_of_a_storm_of_creates() {
-    if !larkfs_cluster::is_new_mount() {
-        return;
-    }
     with_cluster(3, &[], |cluster| {
         let (mounts, uid) = (cluster.mounts(), rustix::process::geteuid().as_raw());
         fs::create_dir_all(mounts[0].join("show/frames")).unwrap();

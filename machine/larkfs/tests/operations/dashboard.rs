@@ -70,9 +70,6 @@ fn a_browser_sees_traffic_and_then_a_death_but_no_file_name() {
 
 #[test]
 fn the_dashboard_opens_with_what_went_before_and_names_a_directory_only_if_it_may() {
-    if !larkfs_cluster::is_new_mount() {
-        return;
-    }
     with_cluster(3, &ANY_PORT, |cluster| {
         let (shot, public) = (cluster.mounts()[1].join("show/secret-shot"), dashboard_address(cluster));
         fs::create_dir_all(&shot).unwrap();

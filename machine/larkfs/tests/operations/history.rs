@@ -228,7 +228,7 @@ fn a_user_restores_only_what_they_could_have_read_and_written() {
 
 #[test]
 fn every_directory_has_an_unlisted_and_read_only_snapshot_directory() {
-    with_cluster(3, &["--new-mount"], |cluster| {
+    with_cluster(3, &[], |cluster| {
         let [here, there, _] = &cluster.mounts()[..] else { unreachable!() };
         shell(
             here,
@@ -256,12 +256,7 @@ fn every_directory_has_an_unlisted_and_read_only_snapshot_directory() {
 
 #[test]
 fn a_tree_is_counted_exactly_and_refuses_more_while_it_is_over_its_quota() {
-    count_and_limit(&[]);
-    count_and_limit(&["--new-mount"]);
-}
-
-fn count_and_limit(node_args: &[&str]) {
-    with_cluster(3, node_args, |cluster| {
+    with_cluster(3, &[], |cluster| {
         let [here, there, _] = &cluster.mounts()[..] else { unreachable!() };
         shell(
             here,

@@ -127,12 +127,7 @@ fn a_node_is_ready_once_it_has_mounted_or_has_waited_long_enough_for_its_cluster
 
         nodes[..2].iter().for_each(|node| node.kill(Scope::WithGuard).unwrap());
         let _service = start_as_a_service(cluster, 2, "1");
-        let refusal = if larkfs_cluster::is_new_mount() || rustix::process::geteuid().is_root() {
-            ErrorKind::NotConnected
-        } else {
-            ErrorKind::NotFound
-        };
-        assert_eq!(fs::read(&scene).unwrap_err().kind(), refusal);
+        assert_eq!(fs::read(&scene).unwrap_err().kind(), ErrorKind::NotConnected);
         nodes[..2].iter().for_each(|node| node.start().unwrap());
         eventually("the mount", || scene.exists());
     });

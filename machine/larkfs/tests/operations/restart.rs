@@ -16,12 +16,6 @@ fn a_node_goes_on_as_it_was_unless_the_program_at_its_path_can_take_over() {
         let mut scene = File::create(node.mount().join("scene")).unwrap();
         scene.write_all(b"before").unwrap();
 
-        if !larkfs_cluster::is_new_mount() {
-            let (exit, said) = larkfs(&["restart"], node.mount());
-            assert!(exit == 3 && said.contains("end this machine's jobs"), "{said}");
-            return scene.sync_all().unwrap();
-        }
-
         let script = programs.path().join("script");
         let told = |edit| {
             format!(

@@ -86,7 +86,7 @@ impl Snapshots for Mounted {
 
 #[test]
 fn snapshots_keep_their_promises_while_nodes_are_killed_and_paused() {
-    with_cluster(5, &["--new-mount"], |cluster| {
+    with_cluster(5, &[], |cluster| {
         let (record, is_over, mounts) = (&Record::default(), &AtomicBool::new(false), cluster.mounts());
         report(&["snapshot", "schedule", "5x1s", "4x4s"], &mounts[0]);
         thread::scope(|scope| {

@@ -1,11 +1,9 @@
 //! Who waits for whom, as a file passes between its writers and its readers.
 
-use std::rc::Rc;
 use std::time::Duration;
 
 use larkfs_base::{Bytes, Ino, MIB};
 use larkfs_fs::{Access, Place, Revocation, Saving, Seek, SetAttr, WriteMode};
-use larkfs_node::{Config, Entry, Node, Settings};
 
 use crate::cluster::{LEASE_ENDS, Shorthand, Workstation, cluster, manager_and_others, noise, time_of};
 
@@ -247,75 +245,6 @@ fn only_the_writers_of_a_slow_file_wait_for_an_absentees_sweep() {
     assert!(time_of(&world, read) < NO_WAIT);
     assert!(world.run_until(SWEEP_TIME * 2, || changed.is_ready()));
     assert!(changed.take() == Some(Ok(())) && world.now() - paused_at > SWEEP_TIME);
-}
-
-#[test]
-fn a_save_with_the_default_mount_waits_for_that_sweep_too() {
-    let (world, ws) = cluster(9, 8);
-    let pack = ws[0].save(ROOT, "scene", "old".into());
-    let (render, writer) = (manager_and_others(&ws, pack).1[0], world.add_computer());
-    let settings = Settings::new(Entry::Join(vec![ws[0].computer.address()]), "writer", 1 << 30);
-    let (rpc, config) = (writer.rpc(), Config::new(settings, 16 * MIB));
-    let node =
-        writer.run(async move { Node::start(&rpc, config, Rc::new(larkfs_client::NoKernel)).await.unwrap() });
-    let client = node.client();
-    render.fill(pack, render.open(pack, Access::Read)).unwrap();
-    render.run(async move |fs| fs.mark_slow(pack, SWEEP_TIME).await).unwrap();
-    render.computer.pause();
-    let save = async move {
-        let handle = client.open(pack, larkfs_client::Access::Write).await?;
-        client.write(handle, larkfs_client::Place::At(0), "new".into()).await?;
-        client.fsync(handle).await
-    };
-    assert!(time_of(&world, || writer.run(save).unwrap()) > SWEEP_TIME);
-}
-
-/// Their commits ask for no turn, so one can enter the log while the answer that brings a writer's token is being made.
-#[test]
-fn saves_with_the_default_mount_overtake_no_grant_to_a_writer() {
-    for seed in crate::random::seeds() {
-        let (world, ws) = cluster(seed, 5);
-        let ino = ws[0].save(ROOT, "table", vec![0; 3].into());
-        ws.iter().for_each(|it| it.computer.set_disk_latency(Duration::from_millis(15)));
-        let pause =
-            move |random: &mut fastrand::Rng| Duration::from_micros(random.u64(..20_000 << (seed % 4)));
-        let others = [1, 2].map(|place| {
-            let (computer, name) = (world.add_computer(), format!("writer{place}"));
-            let settings = Settings::new(Entry::Join(vec![ws[0].computer.address()]), &name, 1 << 30);
-            let (rpc, config, kernel) =
-                (computer.rpc(), Config::new(settings, 16 * MIB), Rc::new(larkfs_client::NoKernel));
-            let node = computer.run(async move { Node::start(&rpc, config, kernel).await.unwrap() });
-            (place, computer, node)
-        });
-        let saves = others.each_ref().map(|&(place, ref computer, ref node)| {
-            let (client, host) = (node.client(), computer.host());
-            let mut random = fastrand::Rng::with_seed(seed * 3 + place);
-            computer.spawn(async move {
-                let handle = client.open(ino, larkfs_client::Access::Write).await.unwrap();
-                for count in 1..=200 {
-                    client.write(handle, larkfs_client::Place::At(place), vec![count].into()).await.unwrap();
-                    client.fsync(handle).await.unwrap();
-                    host.sleep(pause(&mut random)).await;
-                }
-            })
-        });
-        let (handle, host) = (ws[0].open(ino, Access::ReadWrite), ws[0].computer.host());
-        let mut random = fastrand::Rng::with_seed(seed * 3);
-        ws[0].run(async move |fs| {
-            for count in 1..=200 {
-                let saving = if random.bool() { Saving::Now } else { Saving::Later };
-                let written = fs.write(handle, Place::At(0), vec![count].into(), Revocation::Nothing, saving);
-                assert_eq!(written.await, Ok(()), "seed {seed}");
-                // A writer that is recalled between two writes keeps its mark, and asks again with no entry in the log.
-                if count % 8 == 0 {
-                    host.sleep(pause(&mut random)).await;
-                }
-            }
-            assert_eq!(fs.fsync(handle).await, Ok(()), "seed {seed}");
-        });
-        assert!(world.run_until(Duration::from_secs(60), || saves.iter().all(|it| it.is_ready())));
-        assert_eq!(ws[1].contents(ino)[..], [200; 3]);
-    }
 }
 
 /// Every kind of call at once from three nodes, each on its own byte. None may fail or hang, and none may be undone.

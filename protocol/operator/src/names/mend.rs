@@ -89,8 +89,14 @@ impl Operator {
                 rdev: 0,
                 contents: Bytes::new(),
             };
-            let found = self.client.find_or_make(name.as_bytes(), directory).await?;
-            if let Some(Attr { ino, kind: Kind::Directory, uid: 0, mode, .. }) = found
+            let find = async || self.client.lookup(Ino::ROOT, name.as_bytes()).await.ok().flatten();
+            if find().await.is_none()
+                && let Err(larkfs_fs::Error::NoSpace) =
+                    self.client.make(Ino::ROOT, name.as_bytes(), directory).await
+            {
+                return Err(Refusal::NoSpace.into());
+            }
+            if let Some(Attr { ino, kind: Kind::Directory, uid: 0, mode, .. }) = find().await
                 && mode & 0o077 == 0
             {
                 return Ok(ino);

@@ -1,4 +1,4 @@
-//! What only the new mount does. `make test-new-mount` runs these, with `LARKFS_NEW_MOUNT=true`.
+//! The keeper, restarts and handovers, on this kernel and on older ones.
 
 use larkfs_posix::{hand_over_on, run_on_three_nodes, run_with_links};
 
