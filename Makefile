@@ -34,13 +34,14 @@ test: lint
 	scripts/test
 
 # A million fsx operations, a million names in one directory, Blender, the larger models, the slow drills, and ten
-# million calls that are compared with a local directory.
+# million calls that are compared with a local directory. Also all of `make test`, where a stale mark then fails.
 # This turns on the tests that are marked `ignore`. They are off because they take long: the ten million calls alone
 # took an hour (journal/bugs/T3-the-differentials-allowances.md). They gain depth, such as models of up to 4.6 million
 # states against 0.6 million (journal/model.md). Run them before a release.
 test-long: test-package
 	@scripts/setup long-tests
 	cargo build --release --workspace
+	LARKFS_STRICT_MARKS=true scripts/test
 	cargo test --release -p larkfs-posix -- --ignored --nocapture
 	cargo test --release -p larkfs-fs --test fs -- --ignored
 	STORM_SECONDS=60 cargo test --release -p larkfs-posix --test scenarios storm -- --nocapture

@@ -9,10 +9,17 @@ use quote::{ToTokens, quote};
 use syn::parse::{Parse, ParseStream};
 use syn::{Ident, ItemFn, LitStr, Token, parse_macro_input, parse_quote};
 
-/// `#[larkfs_bugs::open(H8, "words of the panic")]`: the test must fail. Once it passes, the mark must be taken off.
+/// `#[larkfs_bugs::open(H8, "words of the panic")]`: the test is expected to fail. If it passes, its mark is
+/// stale, which fails it only with `LARKFS_STRICT_MARKS` set, as in `make test-long`.
 #[proc_macro_attribute]
 pub fn open(mark: TokenStream, test: TokenStream) -> TokenStream {
     marked(parse_macro_input!(mark), parse_macro_input!(test), true)
+}
+
+/// As [`macro@open`], for a limit that docs/limits.md describes. The test may also pass.
+#[proc_macro_attribute]
+pub fn limit(mark: TokenStream, test: TokenStream) -> TokenStream {
+    marked(parse_macro_input!(mark), parse_macro_input!(test), false)
 }
 
 /// As [`macro@open`], for a bug that takes a race, or a seed whose history any change may alter. The test may also pass.
@@ -36,7 +43,10 @@ impl Parse for Mark {
 fn marked(Mark { bug, words }: Mark, mut test: ItemFn, must_fail: bool) -> TokenStream {
     let (body, label) = (&test.block, format!("{bug} {}", test.sig.ident));
     let if_it_passes = if must_fail {
-        quote!(panic!("{} passes, so take its mark off", #label))
+        quote!({
+            assert!(std::env::var_os("LARKFS_STRICT_MARKS").is_none(), "{} passes, so take its mark off", #label);
+            "STALE MARK"
+        })
     } else {
         quote!("NOT SHOWN")
     };

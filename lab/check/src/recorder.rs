@@ -65,8 +65,9 @@ impl Recording {
     pub fn work(&self, dir: &Path, plan: Plan, node: usize, part: Part, is_over: impl Fn() -> bool + Sync) {
         thread::scope(|scope| {
             for rank in 0..plan.workers_per_node {
-                let is_over = &is_over;
+                let (is_over, seed) = (&is_over, fastrand::u64(..));
                 scope.spawn(move || {
+                    fastrand::seed(seed);
                     let mut worker = self.worker(dir, plan, node);
                     worker.part = part;
                     block_on(worker.work(rank, is_over))

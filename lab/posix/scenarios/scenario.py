@@ -34,19 +34,23 @@ def root_scenario(function):
     print(f"SKIPPED {function.__name__}: needs root", file=sys.stderr)
 
 
-def expected_to_fail(bug):
-    """For an open bug or a limit. The scenario runs, and is listed at the end of `make test`."""
+def open_scenario(bug, if_it_passes="STALE MARK"):
+    """It is expected to fail, and is listed at the end of `make test`."""
     def mark(function):
         @functools.wraps(function)
         def run(*mounts):
             try:
                 function(*mounts)
             except AssertionError:
-                print(f"EXPECTED FAILURE {bug} {function.__name__}", file=sys.stderr)
-            else:
-                print(f"NOT SHOWN {bug} {function.__name__}", file=sys.stderr)
-        return run
+                return print(f"EXPECTED FAILURE {bug} {function.__name__}", file=sys.stderr)
+            print(f"{if_it_passes} {bug} {function.__name__}", file=sys.stderr)
+            assert if_it_passes != "STALE MARK" or "LARKFS_STRICT_MARKS" not in os.environ, "take its mark off"
+        return root_scenario(run)
     return mark
+
+
+def limit_scenario(limit):
+    return open_scenario(limit, "NOT SHOWN")
 
 
 def real_time_scenario(function):

@@ -162,7 +162,7 @@ impl Drill {
     pub fn run(
         self,
         &Stage { cluster, recording, wait_healthy }: &Stage,
-        span: Duration,
+        (span, seed): (Duration, u64),
         at_leader: bool,
         earlier: &[Struck],
         kill_callers: impl FnOnce(usize) -> Result<()>,
@@ -172,6 +172,8 @@ impl Drill {
         if self.destroys() || self.sickens() {
             wait_healthy()?;
         }
+        // For every choice from here to the healing, also those of the cluster's own faults.
+        fastrand::seed(seed);
         let mut nodes = cluster.nodes();
         fastrand::shuffle(&mut nodes);
         if at_leader || self == Drill::KillLeader {

@@ -1,5 +1,6 @@
 //! A whole check on one host: a cluster, a recorder on each mount, and the drills in turn.
 
+use std::cell::RefCell;
 use std::path::{Path, PathBuf};
 use std::process::{Child, Command, Stdio};
 use std::thread::sleep;
@@ -8,6 +9,7 @@ use std::{env, fs};
 
 use anyhow::{Context, Result, bail, ensure};
 use clap::ValueEnum;
+use fastrand::Rng;
 use larkfs_check::{Event, Fills, History, PosixMount, Recording};
 use larkfs_cluster::{Cluster, Link, Options, Scope};
 
@@ -44,6 +46,9 @@ pub struct Local {
     /// The faults, in turn [default: all but the upgrades; those of links and disks need root]
     #[arg(long, value_delimiter = ',')]
     faults: Vec<Drill>,
+    /// Chooses the same victims, spans and steps as the run that printed this seed. The timing still varies [default: a new one]
+    #[arg(long)]
+    seed: Option<u64>,
     /// How many times to go through them
     #[arg(long, default_value_t = 1)]
     rounds: usize,
@@ -124,10 +129,11 @@ impl Local {
             ],
             binary: None,
         };
-        let mut struck = Vec::new();
+        let (mut struck, seed) = (Vec::new(), self.seed.unwrap_or_else(|| fastrand::u64(..)));
+        eprintln!("to replay these drills, add --seed={seed}");
         let drilled = Cluster::up(&dir.join("cluster"), &options)
             .map_err(anyhow::Error::from)
-            .and_then(|cluster| self.drill(&cluster, &dir, &mut struck));
+            .and_then(|cluster| self.drill(&cluster, &dir, seed, &mut struck));
         let taken_down = Cluster::open(&dir.join("cluster")).map_or(Ok(()), |cluster| {
             for node in cluster.nodes() {
                 drop(fs::copy(node.log_file(), dir.join(format!("log{}", node.index()))));
@@ -135,6 +141,7 @@ impl Local {
             Ok(cluster.down()?)
         });
         let mut verdict = Verdict::new();
+        verdict.note(format!("--seed={seed}"));
         for run in &struck {
             verdict.note(format!("{:?} struck {:?} during {:?} ns", run.drill, run.victims, run.during));
         }
@@ -191,12 +198,14 @@ impl Local {
         Ok(())
     }
 
-    fn drill(&self, cluster: &Cluster, dir: &Path, struck: &mut Vec<Struck>) -> Result<()> {
-        let mounts = cluster.mounts();
+    fn drill(&self, cluster: &Cluster, dir: &Path, seed: u64, struck: &mut Vec<Struck>) -> Result<()> {
+        let (mounts, mut random) = (cluster.mounts(), Rng::with_seed(seed));
+        let seeds_of_recorders = RefCell::new(random.fork());
         let start = |step: &str, node: usize| {
             let mut command = Command::new("/proc/self/exe");
             command.arg("check").args(step.split(' '));
             command.args([&format!("--node={node}"), &format!("--nodes={}", self.nodes)]);
+            command.arg(format!("--seed={}", seeds_of_recorders.borrow_mut().u64(..)));
             command.arg(&mounts[node]).arg("--out").arg(dir.join(format!("node{node}.jsonl")));
             Ok(Recorder(command.args(self.load.arguments()).stdin(Stdio::piped()).spawn()?, node))
         };
@@ -214,15 +223,17 @@ impl Local {
             self.bystander_seconds.map(|_| bystanders::prepare(cluster)).transpose()?.unwrap_or_default();
         for round in 0..self.rounds {
             // Later, a fault may end before or just as the others give up, or strike before they have recovered.
-            let vary = |span: Duration| if round == 0 { span } else { span.mul_f64(fastrand::f64()) };
+            let mut spans = random.fork();
+            let mut vary = |span: Duration| if round == 0 { span } else { span.mul_f64(spans.f64()) };
             for drill in &drills {
                 sleep(vary(BETWEEN_DRILLS));
                 let span = vary(Duration::from_secs(self.fault_seconds));
                 if !bystanders.is_empty() {
                     wait_healthy()?;
                 }
+                let seed = random.u64(..);
                 let strike = || {
-                    drill.run(&stage, span, self.at_leader, struck, |node| {
+                    drill.run(&stage, (span, seed), self.at_leader, struck, |node| {
                         recorders[node].kill().and(lockers[node].kill())
                     })
                 };
@@ -235,7 +246,7 @@ impl Local {
                 }
                 struck.push(Struck { bystander_wait, ..run });
             }
-            fastrand::shuffle(&mut drills);
+            random.shuffle(&mut drills);
         }
         sleep(BETWEEN_DRILLS);
         recorders.append(&mut lockers);
@@ -250,7 +261,7 @@ impl Local {
 
         // "Ok" means that any two nodes may go, or one of three or four, or a zone.
         let mut nodes = cluster.nodes();
-        fastrand::shuffle(&mut nodes);
+        random.shuffle(&mut nodes);
         sleep(SETTLING_TIME);
         let fsck = nodes[0].ask("fsck")?;
         ensure!(fsck["unreadable"] == 0, "fsck says {fsck}");

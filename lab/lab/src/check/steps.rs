@@ -73,6 +73,9 @@ pub struct Recorder {
     /// The file to add the record to, which should not be on the mount
     #[arg(long)]
     out: PathBuf,
+    /// Chooses the clients' steps. No two recorders may have the same [default: a new one]
+    #[arg(long)]
+    seed: Option<u64>,
     #[command(flatten)]
     load: Load,
 }
@@ -115,6 +118,7 @@ impl Load {
 
 impl Recorder {
     fn open(&self) -> Result<(Recording, PathBuf, Plan)> {
+        self.seed.into_iter().for_each(fastrand::seed);
         let plan = Plan {
             new_mount: true,
             nodes: self.nodes,
