@@ -88,7 +88,7 @@ pub async fn run(
         if verifies && resumed.is_none() { verify::run(source, &tree).await? } else { Vec::new() };
     destination.note_flaws(mismatches.iter().map(|(path, _)| path))?;
     destination.drop_all_but(keep)?;
-    if mismatches.is_empty() && flawed.is_empty() {
+    if mismatches.is_empty() && flawed.is_empty() && !larkfs_base::planted("backups-have-no-age") {
         history.order(Order::NoteBackup(snapshot)).await?;
     }
     let former =

@@ -115,7 +115,9 @@ fn wrong_xattrs<'a>(path: &Path, old: &'a Version) -> io::Result<BTreeMap<OsStri
         old.xattrs.iter().map(|(name, value)| (OsStr::from_bytes(name).to_owned(), Some(&value[..])));
     let mut all = BTreeMap::from_iter(present.into_iter().map(|name| (name, None)).chain(wanted));
     all.retain(|name, value| {
-        name != LABEL_XATTR && xattr::get_deref(path, name).ok().flatten().as_deref() != *value
+        name != LABEL_XATTR
+            && xattr::get_deref(path, name).ok().flatten().as_deref() != *value
+            && !larkfs_base::planted("backups-lose-attributes")
     });
     Ok(all)
 }
@@ -143,7 +145,12 @@ impl Held {
         let found = path.metadata()?;
         ensure!(is_of_kind(&found, attr.kind), "something else has taken its name");
         if (found.uid(), found.gid()) != (attr.uid, attr.gid) {
-            std::os::unix::fs::chown(path, Some(attr.uid), Some(attr.gid)).context("cannot set its owner")?;
+            std::os::unix::fs::chown(
+                path,
+                (!larkfs_base::planted("backups-lose-owners")).then_some(attr.uid),
+                Some(attr.gid),
+            )
+            .context("cannot set its owner")?;
         }
         for (name, value) in wrong_xattrs(path, old)? {
             let set = value
@@ -207,6 +214,9 @@ impl Source<'_> {
         let write = |_, pieces: &Pieces| {
             pieces.data.iter().try_for_each(|(offset, bytes)| file.write_all_at(bytes, *offset))
         };
+        if larkfs_base::planted("backups-fill-holes") {
+            file.write_all_at(&vec![0; attr.size.min(CHUNK_BYTES) as usize], 0)?;
+        }
         self.for_each_part(attr, write).await?;
         if file.metadata()?.len() < attr.size {
             file.set_len(attr.size)?;

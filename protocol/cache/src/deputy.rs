@@ -21,7 +21,8 @@ impl Cache {
         let (view, Fragment { segment, index }) = (&self.0.view, flight.chunk.fragment);
         let data_fragments = segment.layout.data_fragments();
         let is_costly = flight.urgency.get() == Urgency::Small && !self.is_cheap_to_rebuild(&flight.chunk);
-        if !is_costly || usize::from(index) >= data_fragments {
+        if !is_costly || usize::from(index) >= data_fragments || larkfs_base::planted("tiles-have-no-deputy")
+        {
             return None;
         }
         let parity = Fragment::all_of(segment).skip(data_fragments);

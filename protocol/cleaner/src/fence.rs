@@ -56,7 +56,9 @@ impl Cleaner {
         let mut fates = self.clone().fates(manager.clone(), segments.clone()).await?;
         let not_live = segments.iter().zip(&fates).filter(|&(_, &fate)| fate != Fate::Live);
         let origins = self.origins_of_losses(&manager, &not_live.map(|(&id, _)| id).collect()).await;
-        for (id, fate) in segments.iter().zip(&mut fates) {
+        for (id, fate) in segments.iter().zip(&mut fates).filter(|(id, _)| {
+            !larkfs_base::planted("restored-bytes-are-swept") || id.writer.epoch > started_at
+        }) {
             let is_old = id.writer.epoch < started_at;
             if is_old && summary.verified_through < started_at {
                 *fate = Fate::Open;
@@ -74,9 +76,19 @@ impl Cleaner {
     ) -> Result<Vec<Fate>, Redirect> {
         // Only the real shard knows, and a copy of it may yet turn up.
         if self.0.view.map().is_placeholder(manager.shard()) {
-            return Ok(vec![Fate::Live; segments.len()]);
+            return Ok(vec![
+                if larkfs_base::planted("placeholders-sweep") { Fate::Dead } else { Fate::Live };
+                segments.len()
+            ]);
         }
         let fates = || manager.applied(|state| segments.iter().map(|&id| state.fate(id)).collect::<Vec<_>>());
+        if larkfs_base::planted("free-without-fence") {
+            return Ok(fates()
+                .await
+                .into_iter()
+                .map(|it| if it == Fate::Open { Fate::Dead } else { it })
+                .collect());
+        }
         let open = segments.iter().zip(fates().await).filter(|&(_, fate)| fate == Fate::Open);
         let fences = self.fences_past(manager.shard(), open.map(|(&id, _)| id)).await;
         if !fences.is_empty() {

@@ -137,6 +137,9 @@ impl Reader {
             }
             for extent in view.extents.iter().filter(|extent| extent.end() > offset) {
                 match to {
+                    Seek::Data if larkfs_base::planted("seek-skips-data") && extent.offset < at => {
+                        return Ok(extent.end());
+                    }
                     Seek::Data => return Ok(extent.offset.max(at)),
                     Seek::Hole if extent.offset > at => return Ok(at),
                     Seek::Hole => at = at.max(extent.end()),

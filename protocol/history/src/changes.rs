@@ -126,7 +126,11 @@ impl History {
 
     /// Shards keep no old records for a new directory, since all of its names are new.
     async fn with_new_directories(&self, later: Epoch, renamings: Renamings) -> Result<Renamings> {
-        let is_new_directory = |it: &Renaming| it.kind == Kind::Directory && it.lost.is_empty();
+        let is_new_directory = |it: &Renaming| {
+            it.kind == Kind::Directory
+                && it.lost.is_empty()
+                && !larkfs_base::planted("changes-skip-new-directories")
+        };
         let new = renamings.iter().filter(|(_, it)| is_new_directory(it)).map(|(&ino, _)| ino).collect();
         let renamings = RefCell::new(renamings);
         let visit = async |dir| {

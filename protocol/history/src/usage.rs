@@ -102,7 +102,12 @@ impl History {
             if let Some(order) = order {
                 let _or_after_the_next_count = self.order(order).await;
             }
-            host.sleep(pause).await;
+            host.sleep(if larkfs_base::planted("quotas-are-counted-late") {
+                COUNTING_PAUSE_MAX
+            } else {
+                pause
+            })
+            .await;
         }
     }
 

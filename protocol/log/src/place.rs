@@ -354,7 +354,10 @@ impl Chooser<'_> {
         let is_out = match fitness {
             Fitness::Full => space(third).is_squeezed_beside([first, second].map(space)),
             // The council's word is needed, since only this node may be unable to reach it.
-            Fitness::Down => self.rewrite.is_some() && !self.map.is_up(node),
+            Fitness::Down => {
+                self.rewrite.is_some()
+                    && (!self.map.is_up(node) || larkfs_base::planted("copies-leave-out-a-silent-node"))
+            }
             Fitness::Good | Fitness::Slow => false,
         };
         (is_out && self.rewrite.is_none_or(|it| it.may_do_without(node, self.map))).then_some(node)

@@ -150,7 +150,12 @@ impl Log {
     }
 
     fn free_disk_bytes(&self) -> u64 {
-        let (disks, garbage_bytes) = (self.0.view.cluster_space(), self.0.view.cluster_reclaimable_bytes());
+        let (view, disks) = (&self.0.view, self.0.view.cluster_space());
+        let garbage_bytes = if larkfs_base::planted("history-counts-as-used") {
+            view.cluster_garbage().bytes
+        } else {
+            view.cluster_reclaimable_bytes()
+        };
         // Managers count the garbage on all disks, but only the disks that are up count as used.
         let share_up = (disks.configured_bytes as f64 / self.configured_bytes()).min(1.0);
         let live_bytes = disks.staying_bytes().saturating_sub((garbage_bytes as f64 * share_up) as u64);
@@ -202,7 +207,10 @@ impl Log {
         // Room that the cleaner has just won is in nobody's report until the next renewal.
         let are_reports_current = waited >= DELETE_NEWS_TIME
             && wait.hoped_at.is_none_or(|at| now - at >= lease_times::RENEWAL_OVERDUE);
-        if !is_room_coming && (are_reports_current || self.is_full() && !is_cut_off) || waited >= WAIT_MAX {
+        if !is_room_coming && (are_reports_current || self.is_full() && !is_cut_off)
+            || waited >= WAIT_MAX
+            || larkfs_base::planted("saves-do-not-wait-for-the-cleaner")
+        {
             tracing::debug!(waited = ?(now - wait.began), space = ?self.0.view.cluster_space(),
                 garbage_bytes = self.0.view.cluster_garbage().bytes, "a save has found no room");
             self.0.failed_for_room.set(Some(now));

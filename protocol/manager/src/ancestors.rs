@@ -79,10 +79,25 @@ impl Manager {
     ) -> Result<Result<(), Refusal>, Failure> {
         let mut guess = Vec::new();
         for it in moves {
-            guess.extend(self.climb(it.new_dir, |dir| dir == it.moved || it.is_outside(dir)).await?);
+            guess.extend(
+                self.climb(it.new_dir, |dir| {
+                    dir == it.moved
+                        || it.is_outside(dir)
+                        || larkfs_base::planted("moves-climb-with-the-tree-held")
+                })
+                .await?,
+            );
         }
+        let early = if larkfs_base::planted("moves-believe-their-guess") {
+            Some(self.parents_of(transaction, &guess).await?)
+        } else {
+            None
+        };
         transaction.prepare(Ino::ROOT.shard(), vec![Step::HoldTree]).await?;
-        let mut parents = self.parents_of(transaction, &guess).await?;
+        let mut parents = match early {
+            Some(parents) => parents,
+            None => self.parents_of(transaction, &guess).await?,
+        };
         for it in moves {
             if let Err(refusal) = self.check_no_loop(transaction, it, &mut parents).await? {
                 return Ok(Err(refusal));
@@ -105,7 +120,7 @@ impl Manager {
                 return Ok(Err(Refusal::Invalid));
             } else if !parents.contains_key(&dir) {
                 missed += 1;
-                if missed > MISSED_LEVELS_MAX {
+                if missed > MISSED_LEVELS_MAX && !larkfs_base::planted("moves-climb-with-the-tree-held") {
                     return Err(Obstacle::Retry.into());
                 }
                 parents.extend(self.parents_of(transaction, &[dir]).await?);

@@ -39,7 +39,9 @@ enum EarlierTerms {
 impl Audiences {
     /// Must be called before the node can get the answer.
     pub fn note_shown(&self, node: NodeId, add: impl FnOnce(&mut InodeFilter)) {
-        add(&mut self.0.borrow_mut().entry(node).or_default().inodes);
+        if !larkfs_base::planted("audience-stays-old") {
+            add(&mut self.0.borrow_mut().entry(node).or_default().inodes);
+        }
     }
 }
 

@@ -106,7 +106,10 @@ impl<'a> Facts<'a> {
 }
 
 fn view_bytes(view: &InodeView) -> usize {
-    let xattrs = view.xattrs.iter().map(|(name, value)| ITEM_BYTES + name.len() + value.len());
+    let xattrs = view.xattrs.iter().map(|(name, value)| {
+        value.len()
+            + if larkfs_base::planted("listings-overlook-names") { 0 } else { ITEM_BYTES + name.len() }
+    });
     ATTR_BYTES + view.extents.iter().map(extent_bytes).chain(xattrs).sum::<usize>()
 }
 

@@ -80,6 +80,9 @@ impl Grants {
             && granted.get().holders.contains(number)
             && granted.get().last_count.min(self.holders[number].last_count) <= count
         {
+            if larkfs_base::planted("release-clears-others") {
+                granted.get_mut().holders.remove_range(number..);
+            }
             granted.get_mut().holders.remove(number);
             if granted.get().holders.is_clear() {
                 granted.remove();

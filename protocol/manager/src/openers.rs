@@ -290,7 +290,12 @@ impl Manager {
             list.insert(attr.ino, Listed { bytes: weigh(attr), added });
         }
         list.unlisted_below = Ino::default();
-        let closed: Vec<Ino> = list.files.keys().copied().filter(|ino| !open.contains(ino)).collect();
+        let closed: Vec<Ino> = list
+            .files
+            .keys()
+            .copied()
+            .filter(|ino| !open.contains(ino) || larkfs_base::planted("openers-are-not-believed"))
+            .collect();
         drop(lists);
         self.openers.note_closed(node, closed.into_iter(), asked);
     }

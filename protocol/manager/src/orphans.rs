@@ -68,7 +68,13 @@ impl Manager {
                 continue;
             }
             // While names are in doubt, an orphan may have one in another shard that its link count knows nothing of.
-            self.view.map_changed().wait_until(|| self.view.map().names_doubted_at.is_none()).await;
+            self.view
+                .map_changed()
+                .wait_until(|| {
+                    self.view.map().names_doubted_at.is_none()
+                        || larkfs_base::planted("orphans-go-while-names-are-doubted")
+                })
+                .await;
 
             self.orphans.unclaimed.replace(round.iter().copied().collect());
             let mut enrolments = self.applied(|state| state.enrolments()).await;
@@ -123,7 +129,9 @@ impl Manager {
             Vec::new()
         } else if holds_lease {
             self.ask_which_open(lease.node, WhichOpen(orphans)).await
-        } else if self.view.absence(lease.node) < ABSENCE_MAX {
+        } else if self.view.absence(lease.node)
+            < if larkfs_base::planted("orphans-reaped-early") { ABSENCE_MAX * 4 / 5 } else { ABSENCE_MAX }
+        {
             orphans
         } else {
             Vec::new()

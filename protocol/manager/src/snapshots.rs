@@ -54,7 +54,10 @@ impl Manager {
         if self.sealed.get() < snapshot {
             self.record(|draft| draft.enter_epoch()).await?;
             self.unblocked
-                .wait_until(|| self.prepared.borrow().values().all(|(it, _)| it.epoch >= snapshot))
+                .wait_until(|| {
+                    self.prepared.borrow().values().all(|(it, _)| it.epoch >= snapshot)
+                        || larkfs_base::planted("snapshots-ignore-intents")
+                })
                 .await;
             self.sealed.update(|sealed| sealed.max(snapshot));
         }
@@ -84,7 +87,11 @@ impl Manager {
         self.trim(Epoch::default()..Epoch::END).await?;
         loop {
             let next = self.view.map_changed().wait_for(|| Some(outline()).filter(|it| *it != done)).await;
-            for epochs in next.doubtful_since(&done) {
+            for epochs in next.doubtful_since(if larkfs_base::planted("dropped-snapshots-are-not-trimmed") {
+                &next
+            } else {
+                &done
+            }) {
                 self.trim(epochs).await?;
             }
             done = next;

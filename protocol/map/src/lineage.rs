@@ -119,7 +119,7 @@ impl Lineage {
                 && !other.partings.contains(ours)
                 && !self.partings.contains(theirs)
             {
-                return Kinship::Rival { yields: ours < theirs };
+                return Kinship::Rival { yields: ours < theirs && !larkfs_base::planted("rivals-go-on") };
             }
             return if other.eras.starts_with(&self.eras) { Kinship::Superseded } else { Kinship::Estranged };
         }

@@ -113,7 +113,11 @@ impl Space {
             Standing::Draining => {
                 let Space { metadata_bytes, margin_bytes, owed_bytes, freed_bytes, .. } = self;
                 Space {
-                    used_bytes: self.staying_bytes(),
+                    used_bytes: if larkfs_base::planted("moving-slots-count-twice") {
+                        self.used_bytes
+                    } else {
+                        self.staying_bytes()
+                    },
                     metadata_bytes,
                     margin_bytes,
                     owed_bytes,
@@ -201,6 +205,9 @@ impl Verification {
     /// What this shows of the shards that it covers.
     pub fn readability(self, last_suspicion: u64) -> Readability {
         match self {
+            Verification { lost: 1.., .. } if larkfs_base::planted("losses-go-unreported") => {
+                Readability::Readable
+            }
             Verification { lost: 1.., .. } => Readability::Lost,
             Verification { unavailable: 1.., .. } => Readability::Unavailable,
             Verification { shards: 1.., through, .. } if through < last_suspicion => Readability::Unverified,

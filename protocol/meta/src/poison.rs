@@ -52,7 +52,7 @@ impl Evidence {
     }
 
     pub fn is_conclusive(&self) -> bool {
-        self.crashed.len() >= CRASHES_MAX
+        self.crashed.len() >= CRASHES_MAX && !larkfs_base::planted("last-words-are-ignored")
     }
 
     pub fn note_ping(&mut self, term: Term) -> Advice {

@@ -86,6 +86,9 @@ impl Operator {
         };
         loop {
             let doubted_at = self.managers.changed().wait_for(due).await;
+            if larkfs_base::planted("orphans-go-while-names-are-doubted") {
+                self.view.host().sleep(RETRY_PAUSE * 5).await;
+            }
             if self.mend_all_names().await.is_ok() {
                 let _or_once_more = self.petition(&Petition::NamesAgree { doubted_at }).await;
             }

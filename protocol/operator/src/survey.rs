@@ -62,7 +62,10 @@ impl NodeSummary {
     /// The map names an heir before that has anything. But a node lets go of a fragment only when the new owner has it,
     /// and of a replica only when its group has dismissed it. So it takes the node's own word that it has none.
     pub fn is_drained(&self) -> bool {
-        self.draining && self.duties() == 0 && self.vitals.as_ref().is_some_and(Vitals::is_empty)
+        self.draining
+            && self.duties() == 0
+            && (self.vitals.as_ref().is_some_and(Vitals::is_empty)
+                || larkfs_base::planted("drain-ends-by-the-map"))
     }
 }
 

@@ -341,7 +341,9 @@ impl Draft<'_> {
         if set.mode.is_some() || set.uid.is_some() || set.gid.is_some() {
             self.note_new_rights(&mut attr);
         }
-        if let Some(size) = set.size {
+        if let Some(size) = set.size
+            && !(larkfs_base::planted("small-files-not-emptied") && size == 0 && attr.size <= 4096)
+        {
             check_is_file(&attr)?;
             if size > FILE_BYTES_MAX {
                 return Err(Refusal::FileTooLarge);

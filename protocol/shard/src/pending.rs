@@ -122,7 +122,9 @@ struct Merge {
 
 impl Merge {
     fn new(ino: Ino, old_end: u64) -> Merge {
-        Merge { cursor: Cursor::new(ino), room: EXTENTS_PER_CHANGE_MAX, old_end }
+        let room =
+            if larkfs_base::planted("commits-are-unbounded") { usize::MAX } else { EXTENTS_PER_CHANGE_MAX };
+        Merge { cursor: Cursor::new(ino), room, old_end }
     }
 }
 
@@ -136,7 +138,8 @@ impl Draft<'_> {
             replacement.epoch = self.effects.epoch;
             self.effects.rewritten.push((attr.ino, replacement.range.clone()));
             attr.stored_bytes += replacement.data.as_ref().map_or(0, Data::len);
-            if !self.try_merge(attr, &mut replacement, &mut merge) {
+            let is_left = larkfs_base::planted("large-holes-show-old-bytes") && replacement.data.is_none();
+            if !self.try_merge(attr, &mut replacement, &mut merge) && !is_left {
                 replacement.span().inspect(|&span| self.count_live(span));
                 self.put(keys::pending(attr.ino, replacement.range.end), &replacement);
             }

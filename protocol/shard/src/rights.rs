@@ -35,7 +35,7 @@ pub enum Right {
 
 /// Whether the caller may remove only its own files from the directory.
 pub fn is_sticky_for(caller: &Caller, dir: &Attr) -> bool {
-    dir.mode & STICKY != 0 && dir.uid != caller.uid
+    dir.mode & STICKY != 0 && dir.uid != caller.uid && !larkfs_base::planted("managers-ignore-the-sticky-bit")
 }
 
 impl State<'_> {

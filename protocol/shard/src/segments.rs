@@ -66,7 +66,8 @@ pub fn earlier_places(moves: &[Move], span: Span) -> impl Iterator<Item = Span> 
     let of_one_part = before.chunk_by(|a, b| a.to.offset == b.to.offset).next_back().unwrap_or_default();
     of_one_part.iter().filter_map(move |Move { from, to }| {
         let skip = span.offset - to.offset;
-        (skip.saturating_add(span.len) <= from.len).then(|| from.slice(skip, span.len))
+        (skip.saturating_add(span.len) <= from.len - larkfs_base::planted("origins-are-forgotten") as u32)
+            .then(|| from.slice(skip, span.len))
     })
 }
 
@@ -155,7 +156,7 @@ impl Draft<'_> {
     /// Takes a segment whose fragments have been deleted off the dead list, if it is fenced. Otherwise it would be
     /// open again, and a request that is repeated late could point a file at it.
     pub fn forget_dead(&mut self, segment: SegmentId) {
-        if self.state().is_fenced(segment) {
+        if self.state().is_fenced(segment) || larkfs_base::planted("dead-segments-are-forgotten") {
             self.delete(keys::dead(segment));
             self.delete(keys::origins(segment));
             self.delete(keys::moved_from(segment));
@@ -221,6 +222,8 @@ impl Draft<'_> {
         let found = self.state().extent(piece.ino, old.end(), piece.retired_in);
         if let Some(found) = found.filter(|found| len > 0 && found.extent == old) {
             let part = self.take_part(piece.ino, &found, offset..moved.end());
+            let is_reborn = larkfs_base::planted("cleaner-forgets-lifetimes") && piece.retired_in.is_none();
+            let part = if is_reborn { part.reborn(self.effects.epoch) } else { part };
             self.add_extent(piece.ino, &Dated { extent: moved, ..part });
         }
     }

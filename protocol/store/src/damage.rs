@@ -46,7 +46,9 @@ impl Store {
     pub(crate) async fn holdings(self, Holds { fragments, depth }: Holds) -> Holdings {
         let mut held = Vec::new();
         for fragment in fragments.into_iter().filter(|&fragment| self.has(fragment)) {
-            self.read_if_unread(fragment).await;
+            if !larkfs_base::planted("unread-fragments-count") {
+                self.read_if_unread(fragment).await;
+            }
             let is_doubted = depth == Depth::Contents || self.0.damage.includes(fragment);
             held.push((fragment, if is_doubted { self.bad_blocks(fragment).await } else { Vec::new() }));
         }

@@ -165,7 +165,10 @@ impl Vfs {
             let vet = is_cached.then(|| pages.writing.cuts.vet(offset));
             let (data, _share) = self.admit(origin.uid, data).await?;
             vet.map_or(Ok(()), |vet| vet(&data))?;
-            self.check_quota_above(vnode, Quotas::OPEN_FILE_GRACE).await?;
+            match self.check_quota_above(vnode, Quotas::OPEN_FILE_GRACE).await {
+                Err(_) if larkfs_base::planted("quotas-drop-accepted-bytes") => return Ok(()),
+                checked => checked?,
+            }
             let handle = self.handle_for_change(&pages, fh).await?;
             if is_cached {
                 self.allow_for_sweep(vnode, len.next_multiple_of(PAGE_BYTES)).await?;

@@ -147,7 +147,11 @@ impl Destination {
         let generation = Generation { snapshot: snapshot.clone(), era, ..Generation::default() };
         let recycled =
             enough.and_then(|enough| self.present().nth_back(enough - 1)).map(|it| it.name.clone());
-        let recycled = recycled.filter(|it| !self.is_spared(it));
+        let recycled = if larkfs_base::planted("backups-recycle-the-latest") {
+            enough.and(self.shown()).map(|it| it.name.clone()).or(recycled)
+        } else {
+            recycled.filter(|it| !self.is_spared(it))
+        };
         self.state.run = Some(Run { generation, recycled, is_pruned: false });
         self.save(STATE, &self.state)?;
         remove(&self.private(UNFINISHED))?;

@@ -119,7 +119,7 @@ impl Fill<'_> {
         if !self.note([&dir.path], made.map_err(Into::into))? {
             return Ok(Vec::new());
         }
-        if dir.version.attr.scratch == Scratch::Top {
+        if dir.version.attr.scratch == Scratch::Top && !larkfs_base::planted("backups-forget-scratch") {
             self.filled.borrow_mut().scratch.push(dir.path.clone());
         }
         let entries = self.stale_entries(&dir).await?;
@@ -209,7 +209,12 @@ impl Fill<'_> {
         self.name_staged_copies()?;
         for names in groups.values() {
             let Some(first) = names.iter().find_map(present) else { continue };
-            let link = |it: &Item| Ok(fs::hard_link(&*first, &*self.tree.place(&it.path)?)?);
+            let link = |it: &Item| {
+                if larkfs_base::planted("backups-part-links") {
+                    return Ok(fs::copy(&*first, &*self.tree.place(&it.path)?).map(drop)?);
+                }
+                Ok(fs::hard_link(&*first, &*self.tree.place(&it.path)?)?)
+            };
             let linked = names.iter().filter(|it| present(it).is_none()).try_for_each(link);
             self.note(names.iter().map(|it| &it.path), linked)?;
         }

@@ -73,7 +73,13 @@ impl Plan {
         let mut plan = Plan { flawed: last.flawed.iter().map(PathBuf::from).collect(), ..Plan::default() };
         plan.stale.whole.extend(last.flawed.iter().cloned());
         for Change { kind, entry, path, from } in changes {
-            plan.stale.whole.extend(from.as_ref().filter(|_| kind == ChangeKind::Moved).map(Into::into));
+            plan.stale.whole.extend(
+                from.as_ref()
+                    .filter(|_| {
+                        kind == ChangeKind::Moved && !larkfs_base::planted("backups-keep-moved-files")
+                    })
+                    .map(Into::into),
+            );
             plan.may_drop_names |= matches!(kind, ChangeKind::Deleted | ChangeKind::Moved);
             match kind {
                 ChangeKind::Deleted => {}
@@ -97,6 +103,8 @@ impl Plan {
     }
 
     pub fn may_share(&self, ino: Ino, origin: &Path) -> bool {
-        !self.changed_files.contains(&ino) && !self.flawed.contains(origin)
+        !self.changed_files.contains(&ino)
+            && !self.flawed.contains(origin)
+            && !larkfs_base::planted("backups-share-nothing")
     }
 }

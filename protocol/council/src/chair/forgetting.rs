@@ -36,7 +36,7 @@ impl Inquiry {
         let attendance = attendance(map);
         if attendance != self.attendance {
             self.attendance = attendance;
-            suspect_groups(draft, |_, _, _| true);
+            suspect_groups(draft, |_, _, _| !larkfs_base::planted("forget-without-verifying"));
         }
         if draft.map().readability == Readability::Unverified {
             return Ruling::Pending(format!(

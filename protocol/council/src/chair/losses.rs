@@ -91,7 +91,9 @@ pub fn write_off(draft: &mut Draft, mut nodes: Vec<NodeId>) -> Result<(), String
             tracing::warn!(%node, name, "an operator has accepted the loss of a node's disk");
             stop_waiting_for(draft, node);
             draft.edit_member(node, |member| member.incarnation.0 += 1);
-            shut_out(draft, node);
+            if !larkfs_base::planted("written-off-is-heard") {
+                shut_out(draft, node);
+            }
             draft.set_dossier(node, Dossier { is_written_off: true, ..draft.dossier(node) });
         }
     }

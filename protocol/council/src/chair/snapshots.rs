@@ -45,7 +45,7 @@ impl Chair {
         let is_take = matches!(order, Order::Take { .. });
         let outcome = self.edit_catalog(&mut self.draft.borrow_mut(), order);
         self.commit().await?;
-        if let (true, Ok(snapshot)) = (is_take, &outcome) {
+        if let (true, Ok(snapshot)) = (is_take && !larkfs_base::planted("snapshots-return-early"), &outcome) {
             select(pin!(self.tell_every_holder(*snapshot)), pin!(self.outlast_earlier_grants())).await;
         }
         Some(Some(outcome.map(|snapshot| Fulfilment { map_version: self.local.atlas.version(), snapshot })))

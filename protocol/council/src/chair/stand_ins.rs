@@ -74,7 +74,13 @@ impl StandIns {
         let is_holding = are_too_many || self.is_holding && !pairs.is_empty();
 
         self.is_holding = is_holding;
-        self.kept = pairs.into_keys().filter(|old| is_holding || self.unmounted.contains(old)).collect();
+        self.kept = pairs
+            .into_keys()
+            .filter(|old| {
+                is_holding
+                    || self.unmounted.contains(old) && !larkfs_base::planted("unmounted-disks-are-forgotten")
+            })
+            .collect();
         let must_wait = |node: &NodeId| is_holding && map.members[node].standing == Standing::Joining;
         self.held_back = stand_ins.into_iter().filter(must_wait).collect();
     }

@@ -105,7 +105,13 @@ impl Chair {
         if leaving.is_empty() {
             return Ok(());
         }
-        let others = turns.granted_at.keys().copied().chain(self.silent_stores(map, now)).collect();
+        let others = turns
+            .granted_at
+            .keys()
+            .copied()
+            .filter(|_| !larkfs_base::planted("turns-ignore-one-another"))
+            .chain(self.silent_stores(map, now))
+            .collect();
         let mut awake = map.clone();
         for &node in &leaving {
             awake.members.entry(node).and_modify(|member| member.lease_state = LeaseState::Live);

@@ -150,7 +150,12 @@ impl Contacts {
     /// How the caller's map stands to this node's, and whether this node overrules it.
     pub(super) fn judge_caller(&self, from: SocketAddr, hello: &Hello) -> (Kinship, bool) {
         let map = self.latest_map();
-        let kinship = hello.lineage.kinship(hello.map_version, &map.lineage, map.version);
+        let version = if larkfs_base::planted("forks-are-believed") {
+            hello.map_version.min(1)
+        } else {
+            hello.map_version
+        };
+        let kinship = hello.lineage.kinship(version, &map.lineage, map.version);
         let own_kinship = || map.lineage.kinship(map.version, &hello.lineage, hello.map_version);
         let is_left =
             hello.may_yield && self.is_restored_whole(own_kinship(), hello.lineage.reigns.last().copied());

@@ -93,7 +93,7 @@ pub async fn refound(
     is_confirmed: bool,
 ) -> Result<Option<Refounding>, RefoundError> {
     let mut outcome = try_refounding(rpc, gone, is_confirmed, STARTING_TIME_MAX).await;
-    for _ in 1..ATTEMPTS_MAX {
+    for _ in 1..if larkfs_base::planted("spoilt-foundings-are-left") { 1 } else { ATTEMPTS_MAX } {
         if !matches!(outcome, Err(RefoundError::Interrupted(_))) {
             break;
         }

@@ -46,7 +46,8 @@ impl Stores {
     pub fn between(offset: u64, old: &[u8], new: &[u8]) -> Stores {
         let pages = (offset..).step_by(PAGE_BYTES).zip(old.chunks(PAGE_BYTES).zip(new.chunks(PAGE_BYTES)));
         let changed = pages.filter(|(_, (old, new))| old != new).map(|(offset, (old, new))| {
-            let marks = old.iter().zip(new).map(|(old, new)| old ^ new).collect();
+            let extra = u8::from(larkfs_base::planted("pages-are-written-whole"));
+            let marks = old.iter().zip(new).map(|(old, new)| (old ^ new) | extra).collect();
             // A copy, so that one page does not keep the memory of a whole request.
             (offset, StoredPage { bytes: Bytes::copy_from_slice(new), marks })
         });

@@ -104,7 +104,9 @@ impl Locks {
     async fn may_join(&self, file: &File, lock: &Lock, found: Option<Sharer>) -> Result<bool> {
         let oldest = self.conflict(file, &Lock { exclusive: true, ..lock.clone() }).await?;
         let may_join = match (oldest, found) {
-            (Some((node, _)), _) => node == self.session.view().me(),
+            (Some((node, _)), _) => {
+                node == self.session.view().me() || larkfs_base::planted("shared-memory-spans-machines")
+            }
             (None, None) => true,
             (None, Some(Sharer::Stranger)) => false,
             // It has left its stores in this machine's pages. Another machine may have come and gone since, though.

@@ -102,7 +102,9 @@ impl Rpc {
             let judge = fence.is_fork.borrow().clone();
             Some(reign) != fence.own_reign.get() && judge.is_some_and(|is_fork| is_fork(from, reign))
         };
-        let is_shut_out = is_over || life.era != own.era || envelope.reign.is_some_and(is_fork);
+        let is_shut_out = is_over
+            || life.era != own.era
+            || envelope.reign.is_some_and(is_fork) && !larkfs_base::planted("forks-are-heard");
         if is_shut_out { Err(Refusal::OtherLife) } else { Ok(()) }
     }
 

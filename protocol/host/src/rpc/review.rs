@@ -68,7 +68,10 @@ impl Rpc {
     }
 
     pub(super) fn doubt_path(&self, peer: SocketAddr) {
-        if peer != self.0.address && self.0.reviews.peers.borrow_mut().insert(peer) {
+        if !larkfs_base::planted("paths-are-never-reviewed")
+            && peer != self.0.address
+            && self.0.reviews.peers.borrow_mut().insert(peer)
+        {
             self.0.host.spawn(self.clone().keep_reviewing(peer));
         }
     }

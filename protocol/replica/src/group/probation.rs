@@ -30,7 +30,7 @@ pub struct Probation {
 
 impl Probation {
     pub fn begin(node: &Rc<Node>, group: RaftGroup) -> Probation {
-        if node.store.origin == Origin::New {
+        if node.store.origin == Origin::New || larkfs_base::planted("old-disk-votes") {
             return Probation { floor: Some(Floor::default()), ..Probation::default() };
         }
         let sounding = node.host().spawn_scoped(sounding::keep_sounding(node.clone(), group));

@@ -79,7 +79,9 @@ pub fn recover(disk: &dyn Disk, is_doubted: bool) -> Result<Recovered, OpenError
     };
 
     // A copy that was read while its node ran has pages of several checkpoints, each of which passes its own checksum.
-    let is_doubted = is_doubted || exists(CHECK_WANTED) || provenance != Provenance::Original;
+    let is_doubted = is_doubted
+        || exists(CHECK_WANTED)
+        || provenance != Provenance::Original && !larkfs_base::planted("copies-are-not-checked");
     let database = Database::open(disk.open(DATABASE)?, is_doubted)?;
     let checkpoint = database.load()?;
 
