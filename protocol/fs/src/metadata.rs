@@ -5,7 +5,7 @@ mod predict;
 use std::cell::RefCell;
 use std::rc::Rc;
 
-use larkfs_base::{Bytes, Ino, Level};
+use larkfs_base::{Bytes, Ino};
 use larkfs_meta::{
     Answer, Attr, CAPABILITY_XATTR, ChangeId, Data, Entry, Fact, Found, InodeView, Kind, Name, Purpose,
     Query, Refusal, Token, WriteMode,
@@ -106,9 +106,7 @@ impl Metadata {
         // Behind other nodes' appends, the size cannot tell whether it includes those of a commit that has no answer yet.
         let in_doubt = || {
             file.commit_id.get().filter(|_| {
-                file.tenure.token() != Some(WriteMode::Write)
-                    && file.buffer.borrow().sent_append_bytes() > 0
-                    && self.session.view().map().allows(Level(7))
+                file.tenure.token() != Some(WriteMode::Write) && file.buffer.borrow().sent_append_bytes() > 0
             })
         };
         loop {

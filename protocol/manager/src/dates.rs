@@ -11,7 +11,7 @@ use std::collections::BTreeSet;
 use std::rc::Rc;
 use std::time::Duration;
 
-use larkfs_base::{Ino, Instant, Level, NodeId, Recent, Timestamp};
+use larkfs_base::{Ino, Instant, NodeId, Recent, Timestamp};
 use larkfs_host::Host;
 use larkfs_meta::{LastUse, Submit, Token};
 
@@ -133,7 +133,7 @@ impl Manager {
     pub(crate) async fn hear_earlier_readers(self: &Rc<Self>, submit: &Submit, ino: Ino, written: Timestamp) {
         let age = self.present_for(submit).since(written);
         let is_from_earlier_term = age > self.host().now() - self.uses.term_began;
-        if is_from_earlier_term && submit.handover.is_none() && self.view.map().allows(Level(7)) {
+        if is_from_earlier_term && submit.handover.is_none() {
             self.unblocked.wait_until(|| self.roll_called.get()).await;
             let mut readers = self.audience(Token::Inode(ino), submit.lease).await;
             if age >= STAY_ON_ROLL_MIN {

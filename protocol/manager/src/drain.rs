@@ -6,7 +6,7 @@ use std::pin::pin;
 use std::rc::Rc;
 
 use futures::future::{Either, join, join_all, select};
-use larkfs_base::{Ino, LeaseId, Level};
+use larkfs_base::{Ino, LeaseId};
 use larkfs_host::rpc::{Method, Request, Service};
 use larkfs_meta::{
     Done, Entry, Handover, Kind, ListedWriter, Marking, Redirect, Refusal, SaveWrites, Submit, Token,
@@ -95,9 +95,7 @@ impl Manager {
         }
         holders.remove(&asker);
         let mut writers = self.tip(|state| state.writers(ino).listed).await;
-        // Below that level the asker has had them save.
-        let asks_writers = self.view.map().allows(Level(7));
-        writers.retain(|it| asks_writers && it.lease.node != asker.node && marks.contains(&it.lease));
+        writers.retain(|it| it.lease.node != asker.node && marks.contains(&it.lease));
         // At once, or a steady writer with the new mount would save one full buffer for each.
         let saves = join_all(writers.iter().map(|writer| self.have_saved(ino, writer)));
         let (is_saved, saves) = join(self.recall(holders), saves).await;

@@ -17,7 +17,7 @@ use std::rc::Rc;
 use std::time::Duration;
 
 use futures::future::{Either, join_all, select};
-use larkfs_base::{Ino, LeaseId, Level, NodeId};
+use larkfs_base::{Ino, LeaseId, NodeId};
 use larkfs_host::Budget;
 use larkfs_host::rpc::Request;
 use larkfs_map::Ailment;
@@ -148,7 +148,7 @@ impl Manager {
 
     /// A live program's writes that cannot be saved now are refused later, if they would undo a save.
     async fn await_earlier_writes(&self, lease: LeaseId, request: &SaveEarlier) -> Option<WriterRole> {
-        if !self.view.map().allows(Level(7)) || self.view.has_expired(lease) {
+        if self.view.has_expired(lease) {
             return None;
         }
         scopeguard::defer!(_ = self.unreachable.borrow_mut().remove(&lease.node));

@@ -2,7 +2,7 @@
 
 use std::time::Duration;
 
-use larkfs_base::{GroupId, LeaseId, Level, NodeId};
+use larkfs_base::{GroupId, LeaseId, NodeId};
 use larkfs_host::rpc::{Method, Request, Service};
 use serde::{Deserialize, Serialize};
 
@@ -120,7 +120,7 @@ impl View {
         petition: &Petition,
     ) -> Result<(), PetitionError> {
         let deadline = self.host().now() + PENDING_TIME_MAX;
-        let lease = lease.filter(|_| petition.is_perishable() && self.map().allows(Level(7)));
+        let lease = lease.filter(|_| petition.is_perishable());
         let dated = lease.map(|held| DatedPetition { petition: petition.clone(), lease: held.id });
         loop {
             let ruling = match &dated {

@@ -11,7 +11,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
 use futures::{StreamExt, stream};
-use larkfs_base::{Instant, LeaseId, Level, NodeId};
+use larkfs_base::{Instant, NodeId};
 use larkfs_host::Signal;
 use larkfs_host::rpc::{CallError, Method, Request, Service};
 use serde::{Deserialize, Serialize};
@@ -63,7 +63,7 @@ impl Request for Stop {
     type Reply = Option<bool>;
 }
 
-/// Since level 7, a [`Stop`] travels in this.
+/// A [`Stop`] travels only in this.
 #[derive(Serialize, Deserialize)]
 struct DatedStop {
     stop: Stop,
@@ -110,9 +110,7 @@ impl Operator {
 
     /// Of several nodes that were asked at once, the one with the lowest number ends last.
     async fn outwaits_this_node(&self, node: NodeId) -> bool {
-        node < self.view.me()
-            && self.view.map().allows(Level(7))
-            && self.view.rpc().call(node, &HasLeft, CALL_TIME_MAX).await == Ok(true)
+        node < self.view.me() && self.view.rpc().call(node, &HasLeft, CALL_TIME_MAX).await == Ok(true)
     }
 
     /// The node that was asked to stop all must be the last to end.
@@ -127,17 +125,8 @@ impl Operator {
         stop: Stop,
         ordered_at: u64,
     ) -> BTreeMap<NodeId, Result<Option<Option<bool>>, CallError>> {
-        let (rpc, map) = (self.view.rpc(), self.view.map());
-        let tell = async |node: NodeId| {
-            let answer = if map.allows(Level(7)) {
-                rpc.call(node, &DatedStop { stop, ordered_at }, CALL_TIME_MAX).await
-            } else if node == self.view.me() || map.lease_of(node).is_some_and(|it| it.epoch <= ordered_at) {
-                rpc.call(node, &stop, CALL_TIME_MAX).await.map(Some)
-            } else {
-                Ok(None)
-            };
-            (node, answer)
-        };
+        let (rpc, request) = (self.view.rpc(), DatedStop { stop, ordered_at });
+        let tell = async |node: NodeId| (node, rpc.call(node, &request, CALL_TIME_MAX).await);
         stream::iter(nodes.iter().copied().map(tell)).buffer_unordered(CALLS_AT_ONCE_MAX).collect().await
     }
 
@@ -224,13 +213,6 @@ impl Operator {
         self.view.rpc().serve(move |_, DatedStop { stop, ordered_at }| {
             let is_meant = operator.view.joined_at() <= ordered_at;
             std::future::ready(is_meant.then(|| operator.take_stop(stop, ordered_at)))
-        });
-        let operator = self.clone();
-        self.view.rpc().serve(move |_, stop: Stop| {
-            // It may have waited here for as long as this process was away.
-            let view = &operator.view;
-            let ordered_at = view.last_version_with(LeaseId { node: view.me(), epoch: view.joined_at() });
-            std::future::ready(operator.take_stop(stop, ordered_at))
         });
     }
 

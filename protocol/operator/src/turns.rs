@@ -2,7 +2,7 @@
 
 use std::time::Duration;
 
-use larkfs_base::{Level, NodeId};
+use larkfs_base::NodeId;
 use larkfs_council::placement::{idle_caches, margins::waves};
 use larkfs_map::{Petition, PetitionError};
 use serde::{Deserialize, Serialize};
@@ -46,7 +46,7 @@ impl Operator {
         let map = self.view.map();
         let is_store = |node: &NodeId| map.members.get(node).is_some_and(|member| !member.is_cache());
         let idle_stores = Vec::from_iter(drained.into_iter().filter(is_store));
-        if !idle_stores.is_empty() && map.allows(Level(7)) {
+        if !idle_stores.is_empty() {
             self.view.petition(&Petition::TakeIdleTurns(idle_stores)).await?;
         }
         if nodes.is_empty() { Ok(()) } else { self.view.petition(&Petition::TakeTurns(nodes)).await }

@@ -3,7 +3,7 @@
 //! It is first *exhumed* as an orphan, in bounded steps, and then given a name by an ordinary transaction. If either part
 //! is abandoned, it is reaped like any orphan.
 
-use larkfs_base::{Epoch, Ino, KIB, Level};
+use larkfs_base::{Epoch, Ino, KIB};
 use larkfs_meta::{Attr, Kind, Refusal, Token, WriteMode};
 use serde::{Deserialize, Serialize};
 
@@ -53,7 +53,7 @@ impl Draft<'_> {
         let bytes = bytes.map(|bytes| bytes + page.items.iter().map(|it| it.extent.data.len()).sum::<u64>());
         page.items.into_iter().for_each(|retired| self.bring_back(ino, retired));
         let exhumed_to = page.next.map(|next| (snapshot, next));
-        let exhumed_bytes = exhumed_to.and(bytes).filter(|_| self.level >= Level(7));
+        let exhumed_bytes = exhumed_to.and(bytes);
         self.put(keys::orphan(ino), &Orphan { ino, since, exhumed_to, exhumed_bytes });
         // The snapshot's own count includes the extents that pending writes were hiding.
         old.attr.stored_bytes = bytes.unwrap_or(old.attr.stored_bytes);

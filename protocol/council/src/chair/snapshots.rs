@@ -8,7 +8,7 @@ use std::rc::Rc;
 
 use futures::future::select;
 use futures::{StreamExt, stream};
-use larkfs_base::{Epoch, LeaseId, Level};
+use larkfs_base::{Epoch, LeaseId};
 use larkfs_host::rpc::{Method, Request, Service};
 use larkfs_map::{
     Catalog, CatalogHead, ClusterMap, Edit, Fulfilment, Order, Quota, Retention, Snapshot, View,
@@ -62,7 +62,7 @@ impl Chair {
                 name.as_deref().map_or(Ok(()), |name| check_name(catalog, name))?;
                 let retention = if is_pinned { one_more_pin(catalog)? } else { Retention::Undo };
                 self.take_snapshot(draft, name, retention, tag);
-                if !is_pinned && draft.map().allows(Level(7)) {
+                if !is_pinned {
                     self.holds.borrow_mut().reserve(draft, self.local.host().now());
                 }
             }

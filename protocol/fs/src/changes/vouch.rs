@@ -46,9 +46,6 @@ impl Changes {
     }
 
     pub(super) async fn vouch_for_file(&self, ino: Ino) -> Result<()> {
-        if !self.session.have_older_writers_save(ino).await {
-            return Err(Error::WritesLost);
-        }
         let Some(file) = self.files.file(ino) else { return Ok(()) };
         file.end_write();
         self.writer.drop_written_pages(&file).await;
