@@ -16,6 +16,7 @@ Read these first.
 | A lease ends by commit, and never by a guess. | [leases.md](leases.md) |
 | A disk that may be old catches up before it votes. | [old-disks.md](old-disks.md) |
 | Readers pass hot blocks to one another. | [cache.md](cache.md) |
+| There is one mount. | [one-mount.md](one-mount.md) |
 | One machine writes a file at a time. | [write-tokens.md](write-tokens.md) |
 | The kernel caches under tokens, and no program is watched. | [kernel-caches.md](kernel-caches.md) |
 | A keeper outlives the node. | [keeper.md](keeper.md) |
@@ -116,6 +117,8 @@ Its code has been deleted. These entries still say much about Linux.
 - [new-mount-gate.md](new-mount-gate.md): What it must pass before it is the default, and each failure that is left, with its command.
 - [fixed-cases.md](fixed-cases.md): Which of the 386 cases that the old mount passed still pass, and why the others do not.
 - [tests-that-can-fail.md](tests-that-can-fail.md): Five planted bugs were missed on the new mount, and one open bug had gone unnoticed. What became of the cases marked `race`.
+- [honest-ci.md](honest-ci.md): One try for each case, the order of the stages, seeds for drills, and planted bugs as fail points.
+- [limits-of-linux.md](limits-of-linux.md): The limits that concern names, locks and `sync`, checked against the source.
 - [switching.md](switching.md): The switch has twice been made and taken back. One revert makes it again, once the gate is passed.
 - [retired-cases.md](retired-cases.md): The cases that go at the switch, each with its reason.
 - [write-tokens.md](write-tokens.md): One machine writes a file at a time, and a late write is refused by the version on which it was made.

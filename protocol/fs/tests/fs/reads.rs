@@ -10,7 +10,7 @@ use larkfs_fs::{Access, Error, Place};
 use crate::cluster::{Shorthand, cluster, cluster_with_disks, noise};
 
 /// An append has no place in its file until it is saved.
-#[larkfs_bugs::open(W12, "the read fails")]
+#[larkfs_bugs::open(K53, "the read fails")]
 #[test]
 fn a_machine_can_read_its_own_unsaved_appends_on_a_full_cluster() {
     let (_world, ws) = cluster_with_disks(15, 5, 8 * MIB as u64);

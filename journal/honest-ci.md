@@ -1,0 +1,30 @@
+# CI that reruns nothing
+
+## The problem
+CI refused three changes of four, and each failure that was traced was a real bug. So it was right to be strict. But it was neither honest nor early.
+
+| What it did | Why that is wrong |
+|---|---|
+| A `fixed` case that exited with 2 was tried three times. | That status includes a cluster that never formed, which can be the product's fault. It is rerunning until it passes. |
+| All suites ran at once, for 17 minutes. | A failing unit test was reported last. The simulations took the cores from the tests that wait on real clocks. |
+| An `open` case that passed three times failed the build. | It guards no promise, and one such stale mark had refused a change. |
+| The drills drew their victims afresh, and recorded no seed. | A failure could not be replayed. |
+| The 115 planted bugs were patches, which had to apply. | Any nearby edit failed `make lint`. Each bug also needed its own build. |
+
+## The choices
+**One try.** No outcome of a `fixed` case is retried. A case that is expected to fail has one try too, since its outcome decides nothing. `make test-long` gives it three, and fails on a stale mark.
+
+**Three stages.** Unit tests and simulations come first, then real clusters, and last the cases that load the host on purpose or are expected to fail. A stage that fails ends the run.
+
+**Seeds.** A drill's seed chooses its victims, spans and clients' steps. The first idea was to seed the thread's generator once. But names of namespaces and temporary files come from that generator too, and polling draws
+from it a varying number of times. So each drill and each recorder gets a seed of its own, from one generator that nothing else uses.
+
+**Fail points.**
+
+| Option | Verdict |
+|---|---|
+| The crate `fail` | Its macro returns early or panics. Nearly all of these bugs instead change a condition, and each test program would have to set a scenario up. |
+| A constant that is chosen at compile time | It needs a build of the whole workspace for each bug, as the patches did. |
+| **A function that is constantly false, unless a feature is on** | Chosen. One build tries every bug, and the program has none of them. |
+
+The cost is about 90 calls in the product's source, which a reader must skip. Of the 32 bugs in the deleted mount and client, three fitted the other client as they were. One more bug, `changes-bear-no-stamp`, was caught only by the deleted client.
