@@ -122,6 +122,7 @@ Its code has been deleted. These entries still say much about Linux.
 - [switching.md](switching.md): The switch has twice been made and taken back. One revert makes it again, once the gate is passed.
 - [retired-cases.md](retired-cases.md): The cases that go at the switch, each with its reason.
 - [write-tokens.md](write-tokens.md): One machine writes a file at a time, and a late write is refused by the version on which it was made.
+- [overtaken-writes.md](overtaken-writes.md): After an absence, each commit has its own bytes checked, so writes beside another machine's are kept.
 - [holes-and-padding.md](holes-and-padding.md): A call goes on working on the pages after its answer. New holes stay hidden until then.
 - [expiring-waits.md](expiring-waits.md): Each wait of the new mount that can run out, and what follows if it does.
 - [sigbus.md](sigbus.md): No program learns of a size before its kernel has it, and a truncation gives way to calls that are under way.

@@ -1586,6 +1586,14 @@ That may also be why two clusters once stood still beside `writes_beyond_a_share
 
 The verdicts are at the end of this page.
 
+## Tests that changed when writes to other bytes were kept
+These made a loss by having another node write *beside* an absentee's write, which now loses nothing ([why](overtaken-writes.md)).
+
+| Test | Change | Verdict |
+|---|---|---|
+| `kill_writer` in `lost_writes.rs`, and `a_program_mends_no_loss_of_writes_that_came_after_its_open` | The two writes now share a byte. No assertion has changed. | Unjudged |
+| `an_absentees_appends_follow_those_of_others_but_no_other_change` | It is now `…follow_the_writes_of_others_but_no_truncation`. An append follows a write at the end, as in 0b44131a's manual, and a truncation drops it. | Unjudged |
+
 ## A move to a free name, with both mounts
 The drill with both mounts failed once in about 200 runs, for an `EIO` from a `rename` with `RENAME_NOREPLACE` on the default mount. A paused node with the new mount had the scene open `O_RDWR`, and had read it.
 That marks the file (B9), and the default mount is documented to refuse any `rename` of a marked file. The checker knew only the new mount's rule, which refuses a move over another file.

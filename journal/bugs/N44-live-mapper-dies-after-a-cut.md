@@ -14,7 +14,7 @@ After a lapse and another machine's save, that comparison would take the old byt
 Buffered writes to other bytes go too, with an error, so `writes/late_write_over_a_save.py` fails on this mount. No late write lands on a save there.
 
 ## State
-Open. These cures were weighed by reading, and none was built.
+Fixed by the first of these cures, for whole pages ([overtaken-writes.md](../overtaken-writes.md)). They had been weighed by reading.
 
 | Cure | In the way |
 |---|---|

@@ -44,7 +44,8 @@ pub struct Basis {
 #[derive(Debug, Clone, Copy, PartialEq, Eq, Serialize, Deserialize)]
 pub enum Handover {
     /// A creation, a truncation or a [`Marking::Set`] also marks the file and brings this token. The answer may still
-    /// lack the token, as when it is a repeat.
+    /// lack the token, as when it is a repeat. So does a commit of writes that have been overtaken, which must check their
+    /// [bytes](crate::Write::ExpectUntouched).
     Take(WriteMode),
     /// A truncation has all tokens recalled, and brings none.
     Borrow,

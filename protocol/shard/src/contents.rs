@@ -44,6 +44,11 @@ impl State<'_> {
         (changed_at <= basis.version).then_some(()).ok_or(Refusal::Overtaken)
     }
 
+    /// For writes that are known to be overtaken. Their bytes can be checked only if the changes were recorded for them.
+    pub fn check_is_rival(self, ino: Ino, writer: NodeId) -> Result<(), Refusal> {
+        self.overwrites(ino).has_rival(writer).then_some(()).ok_or(Refusal::Overtaken)
+    }
+
     pub(crate) fn overwrites(self, ino: Ino) -> Overwrites {
         self.contents(ino).overwrites
     }

@@ -36,6 +36,8 @@ pub(crate) enum Made {
     Hole,
     /// Whole pages of stores, most of whose bytes may only have been copied.
     Merged,
+    /// It counts as saved, though no extent says so. From level 8.
+    Restated,
 }
 
 #[derive(Debug, Clone, PartialEq, Serialize, Deserialize)]
@@ -88,7 +90,7 @@ impl Search {
         let mut parts = Vec::new();
         for (both, it) in self.record.overlapping(self.writer, version, range) {
             let (mut cursor, mut at) = (Cursor::new(self.ino), both.start);
-            while it.is_joined && self.extents_left > 0 && at < both.end {
+            while it.is_joined && it.made != Made::Restated && self.extents_left > 0 && at < both.end {
                 self.extents_left -= 1;
                 let next = cursor.first_in(state, at..both.end);
                 let data = (next.as_ref())
@@ -179,6 +181,10 @@ impl Overwrites {
     /// The version after another node's last change to `range`, or zero if none is recorded.
     pub fn last_change(&self, writer: NodeId, range: &Range<u64>) -> u64 {
         self.overlapping(writer, 0, range).map(|(_, it)| it.version).max().unwrap_or(0)
+    }
+
+    pub fn has_rival(&self, node: NodeId) -> bool {
+        self.rivals.iter().any(|&(rival, _)| rival == node)
     }
 
     fn is_later(&self, writer: NodeId, seen: u64, version: u64, by: Option<NodeId>) -> bool {

@@ -3,7 +3,7 @@
 //! It takes one change for each page of extents. Each is refused if anything else has changed the contents, so no save is
 //! ever replaced that the caller has not seen. Between two, the file has the old bytes up to some point, and then today's.
 
-use larkfs_base::{Epoch, Ino};
+use larkfs_base::{Epoch, Ino, Level};
 use larkfs_meta::{Attr, Basis, Caller, Refusal, Revocation, WriteMode};
 
 use crate::inodes::check_is_file;
@@ -49,7 +49,8 @@ impl Draft<'_> {
         self.restamp(&mut attr.stamps.contents);
         self.store_attr(&mut attr);
         self.effects.rewritten.push((ino, 0..old.size));
-        self.note_new_contents(&attr, WriteMode::Write, vec![(0..u64::MAX, Made::Hole)]);
+        let made = if self.level >= Level(8) { Made::Restated } else { Made::Hole };
+        self.note_new_contents(&attr, WriteMode::Write, vec![(0..u64::MAX, made)]);
         self.note_reverted_to(ino, snapshot, reached);
         self.effects.adds_metadata = true;
         Ok(is_done)

@@ -37,39 +37,53 @@ impl StoredPage {
     }
 }
 
-/// Pages by their offset in the file.
 #[derive(Clone, Default)]
-pub(crate) struct Stores(pub BTreeMap<u64, StoredPage>);
+pub(crate) struct Stores {
+    /// By their offsets in the file.
+    pub pages: BTreeMap<u64, StoredPage>,
+    /// It covers the dirty pages in which no byte has changed.
+    pub restated: Option<Range<u64>>,
+}
 
 impl Stores {
     /// The bytes in which `new` differs from `old`. Both begin at `offset`, which is the start of a page.
     pub fn between(offset: u64, old: &[u8], new: &[u8]) -> Stores {
         let pages = (offset..).step_by(PAGE_BYTES).zip(old.chunks(PAGE_BYTES).zip(new.chunks(PAGE_BYTES)));
-        let changed = pages.filter(|(_, (old, new))| old != new).map(|(offset, (old, new))| {
+        let (changed, same): (Vec<_>, Vec<_>) = pages.partition(|(_, (old, new))| old != new);
+        let restated = same.into_iter().map(|(at, (page, _))| at..at + page.len() as u64).reduce(hull);
+        let changed = changed.into_iter().map(|(offset, (old, new))| {
             let extra = u8::from(larkfs_base::planted("pages-are-written-whole"));
             let marks = old.iter().zip(new).map(|(old, new)| (old ^ new) | extra).collect();
             // A copy, so that one page does not keep the memory of a whole request.
             (offset, StoredPage { bytes: Bytes::copy_from_slice(new), marks })
         });
-        Stores(changed.collect())
+        Stores { pages: changed.collect(), restated }
     }
 
     pub fn bytes(&self) -> usize {
-        self.0.values().map(|page| page.bytes.len()).sum()
+        self.pages.values().map(|page| page.bytes.len()).sum()
     }
 
     pub fn end(&self) -> u64 {
-        self.0.last_key_value().map_or(0, |(offset, page)| offset + page.bytes.len() as u64)
+        self.pages.last_key_value().map_or(0, |(offset, page)| offset + page.bytes.len() as u64)
     }
 
     pub fn add(&mut self, later: Stores) {
-        for (offset, page) in later.0 {
-            self.0.entry(offset).and_modify(|earlier| *earlier = earlier.followed_by(&page)).or_insert(page);
+        self.restated = self.restated.take().into_iter().chain(later.restated).reduce(hull);
+        for (offset, page) in later.pages {
+            self.pages
+                .entry(offset)
+                .and_modify(|earlier| *earlier = earlier.followed_by(&page))
+                .or_insert(page);
         }
     }
 
     /// The pages that may overlap `range`.
     pub fn around(&self, range: &Range<u64>) -> impl Iterator<Item = (&u64, &StoredPage)> {
-        self.0.range(range.start - range.start % PAGE_BYTES as u64..range.end.max(range.start))
+        self.pages.range(range.start - range.start % PAGE_BYTES as u64..range.end.max(range.start))
     }
+}
+
+fn hull(one: Range<u64>, other: Range<u64>) -> Range<u64> {
+    one.start.min(other.start)..one.end.max(other.end)
 }

@@ -99,7 +99,7 @@ impl Writer {
     pub(super) async fn merge_first(&self, file: &Rc<File>) {
         let first = file.buffer.borrow().batches.front().map(|it| (it.number, it.stores().cloned()));
         let Some((number, Some(stores))) = first else { unreachable!("only stores are ever unmerged") };
-        let pages = Vec::from_iter(stores.0);
+        let pages = Vec::from_iter(stores.pages);
         self.session.host().charge(Work::Items(pages.len()));
         for _ in 0..FETCHES_MAX {
             if let Some(merged) = self.merge(file.ino, &pages).await {

@@ -123,16 +123,21 @@ fn a_move_by_the_cleaner_is_no_later_save() {
 }
 
 #[test]
-fn an_absentees_appends_follow_those_of_others_but_no_other_change() {
-    for (place, expected, outcome) in
-        [(Place::End, "old other late", Ok(())), (Place::At(3), "old other", LOST)]
-    {
+fn an_absentees_appends_follow_the_writes_of_others_but_no_truncation() {
+    for (place, size, expected, outcome) in [
+        (Place::End, None, "old other late", Ok(())),
+        (Place::At(3), None, "old other late", Ok(())),
+        (Place::End, Some(3), "old other", LOST),
+    ] {
         let (world, ws) = cluster(3, 5);
         let ino = ws[0].save(Ino::ROOT, "log", "old".into());
         let [handle, other] = [4, 1].map(|node| ws[node].open(ino, Access::Write));
         ws[4].write(handle, Place::End, " late").unwrap();
         world.isolate(&ws[4].computer);
         world.run_for(LEASE_ENDS);
+        if size.is_some() {
+            ws[1].run(async move |fs| fs.setattr(ino, SetAttr { size, ..SetAttr::default() }).await).unwrap();
+        }
         ws[1].write(other, place, " other").and(ws[1].close(other)).unwrap();
         let absence = Absence { world, ws, ino, handle };
         assert_eq!((absence.end(), absence.ws[4].close(handle)), (expected.into(), outcome));
@@ -303,7 +308,7 @@ fn a_program_mends_no_loss_of_writes_that_came_after_its_open() {
     let (world, ws) = cluster(15, 5);
     let [ino, _] = ["frame", "done"].map(|name| ws[0].save(Ino::ROOT, name, "saved".into()));
     let again = ws[1].open(ino, Access::Write);
-    let handle = Way::Write.change(&ws[4], ino, 9, b'X');
+    let handle = Way::Write.change(&ws[4], ino, 4, b'X');
     world.isolate(&ws[4].computer);
     run_again(&ws[1], again);
     let absence @ Absence { ws, .. } = &Absence { world, ws, ino, handle };

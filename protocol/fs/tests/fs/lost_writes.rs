@@ -55,7 +55,7 @@ fn fail_to_save(ws: &Workstation, ino: Ino) -> Handle {
     handle
 }
 
-/// A program on node 4 writes to each file, and is killed while that node is cut off. Node 3 is writing them too, and goes on.
+/// A program on node 4 writes to each file, and is killed while that node is cut off. Node 3 has them open too, and writes over that.
 fn kill_writer(world: &World, ws: &[Workstation], files: &[Ino]) {
     let beside = Vec::from_iter(files.iter().map(|&ino| ws[3].open(ino, Access::Write)));
     let handles = Vec::from_iter(files.iter().map(|&ino| ws[4].open_with_token(ino)));
@@ -65,7 +65,7 @@ fn kill_writer(world: &World, ws: &[Workstation], files: &[Ino]) {
     }
     world.run_for(LEASE_ENDS);
     for handle in beside {
-        ws[3].write(handle, Place::At(5), "beside").and(ws[3].close(handle)).unwrap();
+        ws[3].write(handle, Place::At(4), "over").and(ws[3].close(handle)).unwrap();
     }
 }
 

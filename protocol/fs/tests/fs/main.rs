@@ -14,6 +14,7 @@ mod late_writes;
 mod locks;
 mod lost_writes;
 mod model;
+mod other_bytes;
 mod other_writers;
 mod overtaken;
 mod owed_drops;
