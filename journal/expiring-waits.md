@@ -10,6 +10,8 @@ This lists the timers of `protocol/vfs` and `protocol/fs` by what follows when t
 | For the caller of a `chmod`, `link` or truncation, 250 ms (`await_taking`) | No size rises until it has let go of the lock ([K24](bugs/K24-stat-clears-the-last-page.md), `steps.rs`). |
 | An `open` for reading, for a higher size, one try (`prepare_pages`) | It goes on waiting (`steps.rs`). |
 | A save, for a stalled thread on another machine, 2 or 12 s (`reach_for_save`) | It waits a minute if no request there may be waiting for it ([K52](bugs/K52-a-save-returns-before-a-size-is-known.md), `steps.rs`). |
+| `df`, for the first sum of the disks, 5 s (`until_space_is_known`) | The call fails ([K26](bugs/K26-df-shows-an-empty-cluster.md)). |
+| A stop, for the keeper's sweep, 5 s | The lease is not given back ([sweep-times.md](sweep-times.md)). |
 | For the rest of a cached append, 250 ms to 4 s (`finish_append`) | It waits 10 s, and then the call returns a short count ([N155](bugs/N155-a-stall-tears-an-append.md), `steps.rs`). |
 
 ## Still going on with the work undone
@@ -29,7 +31,6 @@ In each, whoever is waited for may be waiting for this very answer, or for ever.
 | `await_growth_by_hole`, 250 ms, and the looks of `lengthen_first` | A caller clears a new hole late, as in L33. |
 | `lower_before_append`, `lower_amid_write` and `regain_token` | A fill is refused, as in W10. |
 | The sweep of the last page in `truncate`, 250 ms | Bytes in a pipe are cleared, as in W25. |
-| `until_space_is_known`, 5 s | `df` shows an empty cluster, as is meant for one with no open store. |
 
 ## Harmless
 | Wait | Why |

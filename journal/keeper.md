@@ -78,7 +78,7 @@ By that rule a pack of 2 GiB costs two or three calls to its manager, and its wr
 Without ranks, a mapping of 10 GiB showed an old byte for 1.3 s after another machine's `fsync`. With them it showed none.
 
 The rate is a constant, half as slow again as measured, and the time is doubled. The design has each node measure it, but a node has nothing to measure before its first lapse.
-A machine that is three times slower than this one can overrun.
+A machine that is three times slower than this one can overrun. [sweep-times.md](sweep-times.md) has the ranks and rates that replaced these.
 
 ## The bar
 I first left it out, as the contract asks. Three tests then failed: `sendfile` and `copy_file_range` at a file's old end returned 0 on a paused node, seconds after another machine's save.
@@ -88,6 +88,8 @@ I first left it out, as the contract asks. Three tests then failed: `sendfile` a
 | Raise each size at the lapse | It must be lowered again, which showed zeroes in the prototypes. |
 | Mark with fanotify, never read the events, and close the group to let all go | `copy_file_range` cuts its length *before* the event, so it would still return 0. |
 | **Mark, and admit each call after a `statx` of its file** | Chosen. A `copy_file_range` of a file that has grown meanwhile gets `EPERM`, the only error that older kernels can give. |
+
+On a stopped node the bar must refuse, or a copy would report the old end. That gave `EPERM`, where every other call gives `ENOTCONN` (K51). `process_access_response` in `fanotify_user.c` takes an error from Linux 6.14, from a group of the pre-content class, and only from a short list that lacks `ENOTCONN`. So it is now `EIO` there.
 
 Marking asks the mount for the root's attributes, and reading an event opens its file. The keeper answers both itself.
 

@@ -20,3 +20,6 @@ A mount appears about a second later after a cold start. A single restart hears 
 
 ## The trial mount
 It serves before its node has started. So there a program's first `statfs` waits for the sum, with the same limit. The script runs on that mount in `make test-new-mount`, and showed 0 MiB on every node before.
+
+Two gaps were left. The wait ran out after 5 s and showed an empty cluster; such a call now gives `EIO` after 10 s. And the first sum could have only the stores that had opened by then, which made the script a race.
+A new seat now gives no sum until every node that is up has opened its store. After 3 s the rest count for nothing, as if they were down. `the_first_sum_of_the_disks_after_a_cold_start_has_all_of_them` tests that.

@@ -10,7 +10,7 @@ use std::collections::BTreeMap;
 use std::time::Duration;
 
 use larkfs_base::{Bytes, Instant};
-use larkfs_vfs::{DiskJob, Keeper, Kernel, Note, NoteId, SystemCall};
+use larkfs_vfs::{Cached, DiskJob, Keeper, Kernel, Note, NoteId, SystemCall};
 
 use crate::linux::Linux;
 
@@ -65,8 +65,12 @@ impl Keeper for Linux {
         self.keeper.lapses.get()
     }
 
-    fn sweep_time(&self, _: u64) -> Duration {
+    fn sweep_time(&self, _: Cached) -> Duration {
         Duration::ZERO
+    }
+
+    fn count_descendants(&self, _: Vec<Vec<u32>>) -> DiskJob<Vec<u32>> {
+        Box::new(|| None)
     }
 
     fn spill(&self, bytes: Bytes) -> DiskJob<DiskJob<Bytes>> {

@@ -130,6 +130,7 @@ impl State {
             is_forgotten: false,
             machine_tag: 0,
             is_restarting: false,
+            given_back: 0,
             role: Default::default(),
             lease_state: match lease {
                 Phase::Live => LeaseState::Live,

@@ -113,6 +113,19 @@ def a_copy_does_not_stop_at_the_old_end_of_a_file(*dirs):
 
 
 @scenario
+def a_copy_on_a_stopped_node_fails_and_reports_no_old_end(*dirs):
+    a, b = dirs[0], dirs[2]
+    (a / "grown").write_text("old")
+    # Older kernels give every refusal that one error.
+    error = "EIO" if tuple(map(int, os.uname().release.split(".")[:2])) >= (6, 14) else "EPERM"
+    with Actor(b, "grown, out = os.open('grown', 0), os.memfd_create('copy')", "os.read(grown, 3)") as sender:
+        with down(2, by="stop"):
+            save(a / "grown", b"more", 3)
+            sender.gets(error, "os.sendfile(out, grown, 0, 99)", "os.sendfile(out, grown, 3, 99)")
+        sender.gets(4, "os.sendfile(out, grown, 3, 99)")
+
+
+@scenario
 def a_copy_is_refused_only_once_though_one_lapse_follows_another(*dirs):
     a, b = dirs[0], dirs[2]
     (a / "grown").write_text("old")

@@ -277,7 +277,14 @@ fn stop(baton: &Baton<Rc<Parts>>, inbox: &mut Inbox, is_restart: bool, post: Pos
                     if has_successor && let Err(why) = node.reserve_locks().await {
                         tracing::warn!("other machines may take this one's locks while it restarts: {why}");
                     }
-                    clock.timeout(LEAVING_LIMIT, node.leave(is_kernel_empty.get())).await.is_ok() && is_saved
+                    let left = async {
+                        if is_kernel_empty.get() {
+                            node.leave(true).await
+                        } else {
+                            node.leave_with_lease().await
+                        }
+                    };
+                    clock.timeout(LEAVING_LIMIT, left).await.is_ok() && is_saved
                 }
                 None => true,
             };

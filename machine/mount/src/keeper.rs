@@ -4,6 +4,7 @@
 //! its place at any moment. It ends with the connection, or when it has been replaced.
 
 mod bar;
+mod pace;
 mod root;
 mod spiller;
 mod stand_in;
@@ -26,6 +27,8 @@ use signal_hook::consts::{SIGHUP, SIGINT, SIGTERM};
 
 use self::bar::Bar;
 pub(crate) use self::bar::Group;
+pub(crate) use self::pace::Cores;
+use self::pace::Precedence;
 use self::stand_in::StandIn;
 use self::sweep::Sweep;
 use crate::connection::Connection;
@@ -38,7 +41,7 @@ use crate::streams;
 const RESTART_TIME_MAX: Duration = Duration::from_secs(60);
 const SWEEP_LOOK_INTERVAL: Duration = Duration::from_millis(1);
 const LOOK_INTERVAL: Duration = Duration::from_millis(250);
-/// It does little, and must do it in time on a machine whose cores are all taken.
+/// For its threads that have no [`Precedence`], and for all where that is refused.
 const NICE: i32 = -20;
 
 pub fn keeper() -> io::Result<()> {
@@ -61,6 +64,7 @@ pub fn keeper() -> io::Result<()> {
     let (shared, alarm, bar) = (connection.shared, Alarm::new()?, Bar::start(&connection)?);
     let (mut stand_in, mut sweep) = (StandIn::new(&connection)?, Sweep::new(connection.device.clone()));
     let (mut node, mut lapse) = (Some((u32::from_ne_bytes(node), link)), shared.swept.load(SeqCst));
+    let mut precedence = Precedence::Ordinary;
     shared.keeper_due.set(now());
     shared.keeper.store(process::id(), SeqCst);
     while shared.keeper.load(SeqCst) == process::id() {
@@ -100,6 +104,11 @@ pub fn keeper() -> io::Result<()> {
             break;
         }
 
+        // Once a lapse's work is done, only programs' requests are left, and those could take a whole core.
+        let needed = if is_lapsed && is_swept { Precedence::Ordinary } else { Precedence::Directing };
+        if std::mem::replace(&mut precedence, needed) != needed {
+            needed.take();
+        }
         let interval = if is_swept && !is_ending { LOOK_INTERVAL } else { SWEEP_LOOK_INTERVAL };
         let due = shared.deadline().filter(|_| is_swept).unwrap_or(now() + interval);
         shared.keeper_due.set(due);

@@ -12,12 +12,14 @@ use std::{env, fs, io, process, thread};
 
 use larkfs_base::{Bytes, Instant};
 use larkfs_runtime::now;
-use larkfs_vfs::{DiskJob, Keeper, Note, NoteId, Payload};
+use larkfs_vfs::{Cached, DiskJob, Keeper, Note, NoteId, Payload};
 use rustix::event::{PollFd, PollFlags, Timespec, poll};
 use rustix::net::{self, AddressFamily, SocketAddrUnix, SocketFlags, SocketType};
 
 use crate::connection::Connection;
 use crate::dirty_limit::DirtyLimit;
+use crate::keeper::Cores;
+use crate::linux::families;
 use crate::shared::{NoteTable, Shared};
 use crate::spill::{SpillFile, Spilled};
 
@@ -26,9 +28,6 @@ use crate::spill::{SpillFile, Spilled};
 // whose service sets it. Set it in any other unit that runs a node beside them. See journal/keeper.md.
 /// The variable in which the service names the socket that starts keepers.
 const SOCKET_VARIABLE: &str = "LARKFS_KEEPER_SOCKET";
-/// Half as slow again as was measured (journal/keeper.md).
-const SWEEP_TIME_PER_FILE: Duration = Duration::from_micros(18);
-const SWEPT_BYTES_PER_NANOSECOND: u64 = 4;
 const START_TIME_MAX: Duration = Duration::from_secs(30);
 const START_LOOK_INTERVAL: Duration = Duration::from_millis(1);
 /// A keeper that is so late is taken to be frozen.
@@ -202,8 +201,13 @@ impl Keeper for Link {
         self.connection.group.is_none() || self.connection.shared.is_barred.load(SeqCst) != 0
     }
 
-    fn sweep_time(&self, bytes: u64) -> Duration {
-        SWEEP_TIME_PER_FILE + Duration::from_nanos(bytes.min(self.memory_bytes) / SWEPT_BYTES_PER_NANOSECOND)
+    fn sweep_time(&self, cached: Cached) -> Duration {
+        let cores = Cores::of(self.connection.shared.keeper.load(SeqCst));
+        cores.sweep_time(Cached { bytes: cached.bytes.min(self.memory_bytes), ..cached })
+    }
+
+    fn count_descendants(&self, lists: Vec<Vec<u32>>) -> DiskJob<Vec<u32>> {
+        Box::new(|| Some(families::count_descendants(lists)))
     }
 
     fn allows_timeouts(&self) -> bool {

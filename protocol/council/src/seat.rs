@@ -21,6 +21,8 @@ pub const CATCH_UP_TIME_MAX: Duration = Duration::from_millis(500);
 /// Long enough for a few renewals in a row to be lost.
 const SYMPTOM_KEPT: Duration = Duration::from_millis(1500);
 const SPACE_SUM_INTERVAL: Duration = Duration::from_millis(200);
+/// A store that is up and has not opened by then counts for nothing, like one that is down.
+const OPENING_TIME_MAX: Duration = Duration::from_secs(3);
 /// A shard that moves is counted twice until its last manager reports again, which can hide one that is not counted at all.
 const COUNT_SETTLING_TIME: Duration = TERM;
 
@@ -38,6 +40,8 @@ pub struct Seat {
     /// Nodes whose stores have opened with less than they had, until the chair has taken note.
     pub stores_behind: RefCell<BTreeSet<NodeId>>,
     space: Cell<(Instant, Space)>,
+    /// Whether that sum has every node that is up.
+    is_space_whole: Cell<bool>,
     /// Summed when `space` is.
     garbage: Cell<Garbage>,
     history: Cell<HistorySpace>,
@@ -93,7 +97,9 @@ impl Seat {
             let counted =
                 |(node, filed): (&NodeId, &Filed)| filed.report.space.counted_for(map.members[node].standing);
             let sum = of_those_up.clone().map(counted).sum();
+            let is_heard = |node| reports.get(&node).is_some_and(|it| it.report.is_store_open);
             let space_of = |node| Some(reports.get(&node)?.report.space).filter(|it| it.configured_bytes > 0);
+            self.is_space_whole.set(map.members.keys().all(|&node| !map.is_up(node) || is_heard(node)));
             self.space.set((now, Space { stranded_bytes: stranded_bytes(map, space_of), ..sum }));
             let mut history: HistorySpace = of_those_up.clone().map(|(_, filed)| filed.report.history).sum();
             let mut garbage: Garbage = of_those_up.map(|(_, filed)| filed.report.garbage).sum();
@@ -110,7 +116,8 @@ impl Seat {
             self.history.set(history);
             self.garbage.set(garbage);
         }
-        (now - taken_at >= RENEWAL_INTERVAL * 2).then(|| self.space.get().1)
+        let wait = if self.is_space_whole.get() { RENEWAL_INTERVAL * 2 } else { OPENING_TIME_MAX };
+        (now - taken_at >= wait).then(|| self.space.get().1)
     }
 
     /// Takes or leaves the seat as `map` says, and returns whether the node has one.

@@ -1,68 +1,182 @@
 //! What must come between the end of a holder's lease and the next write to its file.
+//!
+//! A lease that has ended without being given back is **lost**. Its holder's keeper may still be dropping the pages of slow
+//! files, so their writers wait.
 
 use std::cell::{Cell, RefCell};
 use std::collections::BTreeMap;
+use std::rc::Rc;
 use std::time::Duration;
 
-use larkfs_base::{Ino, Instant, LeaseId, NodeId};
-use larkfs_meta::Redirect;
+use larkfs_base::{Ino, Instant, LeaseId, Level, NodeId};
+use larkfs_host::Signal;
+use larkfs_meta::{Redirect, Token};
+use larkfs_shard::{Draft, Presence};
 
 use crate::Manager;
 
 /// No node can make a file's writers wait for longer than this after a lease has ended.
 const SWEEP_TIME_MAX: Duration = Duration::from_secs(600);
+/// Times are rounded up to this, so that a file's readers cost only so many entries in the log.
+const SWEEP_TIME_STEP_MILLIS: u64 = 50;
+/// Far longer than a writer takes to send its request again.
+const WATCH_OUTLASTS_WAIT_BY: Duration = Duration::from_secs(60);
 
 /// The holders whose leases have ended.
 pub(crate) struct Absentees {
     /// Those that a recall has stopped waiting for, and that may still be on the roll.
     unstruck: RefCell<BTreeMap<NodeId, LeaseId>>,
-    /// No lease on the roll has ended later, in this term or an earlier one.
-    last_left: Cell<Instant>,
+    /// No lease on the roll has been lost later, in this term or an earlier one.
+    last_loss: Cell<Loss>,
+    /// The slow files that writers have had to wait for. Only the loss of one of their own holders lengthens that wait.
+    watched: RefCell<BTreeMap<Ino, Watch>>,
+    /// Of the sweep times that this manager has met.
+    longest_time: Cell<Duration>,
+    changed: Signal,
+}
+
+#[derive(Clone, Copy, PartialEq)]
+struct Loss {
+    known_at: Instant,
+    /// How long ago it had happened by then, at least. `None` for one of an earlier term, until the shard has been read.
+    age: Option<Duration>,
+}
+
+struct Watch {
+    loss: Loss,
+    until: Instant,
+}
+
+impl Loss {
+    fn end_of_sweep(self, time: Duration) -> Instant {
+        self.known_at + time.saturating_sub(self.age.unwrap_or_default())
+    }
 }
 
 impl Absentees {
     pub fn new(now: Instant) -> Absentees {
-        Absentees { unstruck: RefCell::default(), last_left: Cell::new(now) }
+        let (unstruck, watched, longest_time, changed) = Default::default();
+        Absentees {
+            unstruck,
+            last_loss: Cell::new(Loss { known_at: now, age: None }),
+            watched,
+            longest_time,
+            changed,
+        }
     }
 
-    pub fn note_expired(&self, lease: LeaseId, now: Instant) {
-        self.unstruck.borrow_mut().entry(lease.node).and_modify(|it| *it = lease.max(*it)).or_insert(lease);
-        self.last_left.set(now);
+    /// Takes the earlier managers' word that they have lost no lease for `quiet_time`.
+    pub fn inherit(&self, quiet_time: Duration) {
+        self.last_loss.update(|loss| Loss { age: loss.age.or(Some(quiet_time)), ..loss });
+        self.note_sweep_time(quiet_time);
     }
 
-    pub fn note_struck_off(&self, lease: LeaseId, now: Instant) {
+    pub fn note_struck_off(&self, lease: LeaseId) {
         self.unstruck.borrow_mut().extract_if(lease.node..=lease.node, |_, it| *it <= lease).for_each(drop);
-        self.last_left.set(now);
+    }
+
+    fn note_loss(&self, now: Instant, may_have_pages_of: impl Fn(Ino) -> bool) {
+        let (loss, mut watched) =
+            (Loss { known_at: now, age: Some(Duration::ZERO) }, self.watched.borrow_mut());
+        watched.retain(|_, watch| watch.until > now);
+        watched
+            .iter_mut()
+            .filter(|(ino, _)| may_have_pages_of(**ino))
+            .for_each(|(_, watch)| watch.loss = loss);
+        self.last_loss.set(loss);
+        self.changed.notify();
+    }
+
+    fn note_sweep_time(&self, time: Duration) {
+        if time > self.longest_time.get() {
+            self.longest_time.set(time);
+            self.changed.notify();
+        }
+    }
+
+    /// Who had the pages of a slow file before a writer came is not known, so this allows for any lease lost until then.
+    fn end_of_sweeps(&self, ino: Ino, time: Duration, now: Instant) -> Option<Instant> {
+        self.note_sweep_time(time);
+        let mut watched = self.watched.borrow_mut();
+        let loss = watched.get(&ino).map_or(self.last_loss.get(), |watch| watch.loss);
+        let end = Some(loss.end_of_sweep(time)).filter(|&end| end > now)?;
+        watched.insert(ino, Watch { loss, until: end + WATCH_OUTLASTS_WAIT_BY });
+        Some(end)
     }
 }
 
 impl Manager {
+    /// A recall has stopped waiting for this holder, whose tokens are still in the table.
+    pub(crate) fn note_expired(&self, lease: LeaseId) {
+        let mut unstruck = self.absentees.unstruck.borrow_mut();
+        unstruck.entry(lease.node).and_modify(|it| *it = lease.max(*it)).or_insert(lease);
+        self.note_if_lost(lease);
+    }
+
+    /// Comes before the draft takes the node's lease off the roll, because `ended` has ended or a later one has begun.
+    pub(crate) fn draft_end_of(&self, draft: &mut Draft<'_>, ended: LeaseId) {
+        let on_roll = draft.state().enrolment(ended.node).filter(|it| it.presence == Presence::OnRoll);
+        if on_roll.is_some_and(|it| it.lease <= ended && self.note_if_lost(it.lease)) {
+            draft.set_quiet_time(Duration::ZERO);
+        }
+    }
+
+    fn note_if_lost(&self, lease: LeaseId) -> bool {
+        let holds = |token| self.tokens.borrow().is_held(token, lease);
+        let may_have_pages_of = |ino| {
+            holds(Token::Inode(ino))
+                || holds(Token::Map(ino))
+                || self.write_tokens.writers(ino).iter().any(|it| it.0 == lease)
+        };
+        let is_lost = !self.view.map().was_given_back(lease);
+        if is_lost {
+            self.absentees.note_loss(self.host().now(), may_have_pages_of);
+        }
+        is_lost
+    }
+
     /// Afterwards no manager accepts a change that an absentee has on its way, and its marks count as losses.
     pub(crate) async fn strike_off_absentees(&self) -> Result<(), Redirect> {
         let unstruck = self.absentees.unstruck.borrow().values().copied().collect();
         self.strike_off(unstruck).await
     }
 
-    /// Who had the pages of a slow file is not durable, so this allows for whichever lease has ended last.
+    /// The roll must have been called.
     pub(crate) async fn end_of_sweeps(&self, ino: Ino) -> Option<Instant> {
-        let sweep_time = self.tip(|state| state.sweep_time(ino)).await;
-        Some(self.absentees.last_left.get() + sweep_time).filter(|&end| end > self.host().now())
+        let time = self.tip(|state| state.sweep_time(ino)).await;
+        self.absentees.end_of_sweeps(ino, time, self.host().now())
     }
 
-    pub(crate) async fn await_sweeps(&self, ino: Ino) {
-        if let Some(end) = self.end_of_sweeps(ino).await {
-            self.host().meters().add("manager_sweeps_awaited", 1);
-            self.host().sleep_until(end).await;
-        }
+    /// Returns whether there were any.
+    pub(crate) async fn await_sweeps(&self, ino: Ino) -> bool {
+        let Some(end) = self.end_of_sweeps(ino).await else { return false };
+        self.host().meters().add("manager_sweeps_awaited", 1);
+        self.host().sleep_until(end).await;
+        true
     }
 
-    /// The time is rounded up, so that hundreds of readers of one file cost only a few entries in the log.
     pub(crate) async fn note_slow(&self, ino: Ino, time: Duration) -> Result<(), Redirect> {
         let millis = time.min(SWEEP_TIME_MAX).as_micros().div_ceil(1000) as u64;
-        let time = Duration::from_millis(millis.next_power_of_two()).min(SWEEP_TIME_MAX);
+        let time = Duration::from_millis(millis.next_multiple_of(SWEEP_TIME_STEP_MILLIS));
+        self.absentees.note_sweep_time(time);
         if self.applied(|state| state.sweep_time(ino)).await >= time {
             return Ok(());
         }
         self.record(|draft| draft.raise_sweep_time(ino, time)).await
+    }
+
+    /// Records it whenever all sweeps have ended, or each move of the shard would have writers wait anew.
+    pub(crate) async fn record_quiet_times(self: Rc<Self>) -> Result<(), Redirect> {
+        let present = || (self.absentees.last_loss.get(), self.absentees.longest_time.get());
+        self.view.map_changed().wait_until(|| self.view.map().allows(Level(8))).await;
+        loop {
+            let (loss, time) = present();
+            if self.tip(|state| state.quiet_time()).await < time {
+                self.host().sleep_until(loss.end_of_sweep(time)).await;
+                let note = |draft: &mut Draft<'_>| (present().0 == loss).then(|| draft.set_quiet_time(time));
+                self.record(note).await?;
+            }
+            self.absentees.changed.wait_until(|| present() != (loss, time)).await;
+        }
     }
 }

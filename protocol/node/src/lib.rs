@@ -231,4 +231,12 @@ impl Node {
         host.sleep(LINGER_TIME).await;
         self.operator().until_stops_are_answered().await;
     }
+
+    /// In place of [`Node::leave`], if programs may still see the kernel's pages. The lease runs out as after a crash, so that
+    /// other machines allow for the keeper's sweep.
+    pub async fn leave_with_lease(&self) {
+        let Parts { membership, view, .. } = &*self.0;
+        let _ = view.host().timeout(HAND_OVER_TIME_MAX, membership.replicas().hand_over()).await;
+        self.operator().until_stops_are_answered().await;
+    }
 }

@@ -79,6 +79,11 @@ impl State<'_> {
     pub fn sweep_time(self, ino: Ino) -> Duration {
         self.contents(ino).sweep_time
     }
+
+    /// Every lease that has been taken off the roll was given back, or had ended at least so long ago.
+    pub fn quiet_time(self) -> Duration {
+        self.get(keys::quiet_time()).unwrap_or_default()
+    }
 }
 
 impl Draft<'_> {
@@ -128,6 +133,12 @@ impl Draft<'_> {
     /// For a [parting commit](larkfs_meta::Handover::Part), which must not wait for any pages to go.
     pub fn spare_pages(&mut self, ino: Ino) {
         self.effects.falsified.remove(&Token::Map(ino));
+    }
+
+    pub fn set_quiet_time(&mut self, time: Duration) {
+        if time != self.state().quiet_time() {
+            self.put(keys::quiet_time(), &time);
+        }
     }
 
     pub fn raise_sweep_time(&mut self, ino: Ino, time: Duration) {

@@ -3,6 +3,7 @@
 //! A key is a tag and then big-endian fields, so that records which are read together sort together.
 
 use std::marker::PhantomData;
+use std::time::Duration;
 
 use larkfs_base::{Epoch, Ino, NodeId, Segment, SegmentId, Span};
 use larkfs_meta::{Attr, ChangeId, Entry, Name, Serial, Writers, Xattrs};
@@ -217,6 +218,11 @@ pub(crate) fn decision(transaction: Serial) -> Key<Decision> {
 /// The latest epoch of any change. Only intents and pending writes from before it are still carried out in earlier ones.
 pub(crate) fn epoch() -> Key<Epoch> {
     Key::new(b'@').bytes(b"e")
+}
+
+/// See [`State::quiet_time`](crate::State::quiet_time). Since level 8.
+pub(crate) fn quiet_time() -> Key<Duration> {
+    Key::new(b'@').bytes(b"q")
 }
 
 pub(crate) fn held() -> Key<Held> {

@@ -293,10 +293,13 @@ impl Vfs {
         Ok(self.in_safe_hands(vnode, client.removexattr(vnode.ino(), name)).await?)
     }
 
-    pub async fn statfs(&self, origin: Origin) -> Usage {
+    pub async fn statfs(&self, origin: Origin) -> Result<Usage> {
+        /// It fails then, or a cluster with no open store would hang every `df` on the machine.
+        const TIME_MAX: Duration = Duration::from_secs(10);
         if origin.errand.is_none() {
-            self.space_is_known.clone().await;
+            let known = self.host.timeout(TIME_MAX, self.lapses.view.until_space_is_known());
+            known.await.map_err(|_| Error::Unusable)?;
         }
-        self.client.statfs()
+        Ok(self.client.statfs())
     }
 }

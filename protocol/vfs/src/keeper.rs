@@ -13,6 +13,14 @@ use crate::notes::{Note, NoteId};
 /// To run it, or to drop it, may wait for a local disk. It gives `None` if that has failed.
 pub type DiskJob<T> = Box<dyn FnOnce() -> Option<T> + Send>;
 
+/// The most that the kernel may have of one file.
+#[derive(Debug, Clone, Copy)]
+pub struct Cached {
+    pub bytes: u64,
+    /// How often each of its pages may be mapped.
+    pub mappings: u32,
+}
+
 pub trait Keeper {
     /// One that has passed makes it lapse at once, unless it has done so already.
     fn set_deadline(&self, deadline: Instant);
@@ -26,8 +34,11 @@ pub trait Keeper {
     /// Whether `sendfile` must pass its file's gate. True for a mount that has been allowed to do without a bar.
     fn is_barred(&self) -> bool;
 
-    /// How long it takes to drop so much of one file.
-    fn sweep_time(&self, bytes: u64) -> Duration;
+    /// How long it takes at most to drop that.
+    fn sweep_time(&self, cached: Cached) -> Duration;
+
+    /// For each list of threads, how many processes descend from theirs.
+    fn count_descendants(&self, lists: Vec<Vec<u32>>) -> DiskJob<Vec<u32>>;
 
     /// False if the machine could sleep with no lapse, since the kernel's timeouts stand still meanwhile.
     fn allows_timeouts(&self) -> bool;

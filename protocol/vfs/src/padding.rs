@@ -106,8 +106,12 @@ impl Padding {
         self.taken_at.update(|at| at.map(|_| self.host.now()));
     }
 
+    pub fn readers(&self) -> Vec<u32> {
+        self.readers.borrow().iter().copied().collect()
+    }
+
     pub fn hurry_readers(&self) -> Finished {
-        self.kernel.hurry(self.readers.borrow().iter().copied().collect())
+        self.kernel.hurry(self.readers())
     }
 
     /// No page may be padded until the result is dropped.

@@ -81,7 +81,7 @@ impl Calls {
                     request.record::<Size>()?.size,
                 )?
             }
-            op::STATFS => self.statfs(origin).await,
+            op::STATFS => self.statfs(origin).await?,
             // Nothing here can be written, so a lock has nothing to keep out.
             op::GETLK => Reply::of(&FileLock { kind: libc::F_UNLCK, ..FileLock::default() }),
             op::SETLK | op::SETLKW | op::FLUSH | op::FSYNC | op::FSYNCDIR => Reply::default(),

@@ -18,6 +18,7 @@ use rustix::fs::{AtFlags, StatxFlags, statx};
 use rustix::path::Arg;
 use zerocopy::{FromBytes, IntoBytes};
 
+use super::pace::Precedence;
 use super::root::{OwnThread, find_root};
 use crate::connection::Connection;
 use crate::linux::callers;
@@ -30,6 +31,17 @@ const GATED_CALLS: [libc::c_long; 5] =
 /// With its numbers for 32-bit x86 and Arm programs.
 const COPY_FILE_RANGE: [libc::c_long; 3] = [libc::SYS_copy_file_range, 377, 391];
 const DESCRIPTORS_MAX: i32 = 1024;
+/// `FAN_DENY_ERRNO`, from Linux 6.14. It takes only a few errors, and `ENOTCONN` is not among them.
+const DENY_WITH_EIO: u32 = libc::FAN_DENY | (libc::EIO as u32) << 24;
+
+#[derive(Clone, Copy)]
+enum Verdict {
+    Allowed,
+    /// `EPERM`, on which `cp` reads instead.
+    Refused,
+    /// `EIO` if Linux allows that, and otherwise `EPERM`. The file's size cannot be had, as when the node has been stopped.
+    Failed,
+}
 
 /// A fanotify group. It belongs to the connection, since closing it would let its calls go.
 ///
@@ -48,7 +60,8 @@ struct Event {
 impl Group {
     #[expect(unsafe_code)]
     pub fn new() -> io::Result<Group> {
-        let flags = libc::FAN_CLASS_CONTENT | libc::FAN_REPORT_TID | libc::FAN_UNLIMITED_QUEUE;
+        // Only this class may choose the error of a refusal.
+        let flags = libc::FAN_CLASS_PRE_CONTENT | libc::FAN_REPORT_TID | libc::FAN_UNLIMITED_QUEUE;
         // SAFETY: this call has no pointer, and a descriptor that it returns is nobody else's.
         let group = unsafe {
             match libc::fanotify_init(flags | libc::FAN_CLOEXEC | libc::FAN_NONBLOCK, libc::O_NONBLOCK as u32)
@@ -88,7 +101,7 @@ impl Bar {
         let mut bar = Bar { connection: connection.clone(), mover: None, set_for: Arc::default() };
         if let Some(group) = &connection.group {
             // Nothing says which calls an earlier keeper was holding, or in which files.
-            (0..DESCRIPTORS_MAX).for_each(|descriptor| answer(group, descriptor, false));
+            (0..DESCRIPTORS_MAX).for_each(|descriptor| answer(group, descriptor, Verdict::Refused));
             connection.shared.held_calls.store(0, SeqCst);
             let set_for = bar.set_for.clone();
             bar.mover = Some(bar.spawn(OwnThread::MovingBar, move |connection, group| {
@@ -121,6 +134,7 @@ impl Bar {
 
 fn keep_moving(connection: &Connection, group: &Group, set_for: &AtomicU64) {
     let (shared, mut is_set) = (connection.shared, None);
+    Precedence::Directing.take();
     loop {
         let lapse = shared.lapses.load(SeqCst);
         let is_due = shared.recovered.load(SeqCst) != lapse;
@@ -156,13 +170,17 @@ fn admit_calls(connection: &Connection, group: &Group) {
             let file = unsafe { OwnedFd::from_raw_fd(descriptor) };
             let held = &connection.shared.held_calls;
             held.fetch_add(1, SeqCst);
-            let decide = move |allows| {
-                answer(group, descriptor, allows);
+            let decide = move |verdict| {
+                answer(group, descriptor, verdict);
                 let _or_a_new_keeper_counts = held.fetch_update(SeqCst, SeqCst, |count| count.checked_sub(1));
             };
-            let admit = move || decide(may_go_on(connection, &file, call_of(thread)).unwrap_or(false));
+            let admit = move || match may_go_on(connection, &file, call_of(thread)) {
+                Ok(true) => decide(Verdict::Allowed),
+                Ok(false) => decide(Verdict::Refused),
+                Err(_) => decide(Verdict::Failed),
+            };
             if thread::Builder::new().name("admit".into()).spawn_scoped(scope, admit).is_err() {
-                decide(false);
+                decide(Verdict::Refused);
             }
         }
     })
@@ -208,7 +226,11 @@ fn call_of(thread: u32) -> Option<libc::c_long> {
     }
 }
 
-fn answer(group: &Group, descriptor: i32, allows: bool) {
-    let verdict = if allows { libc::FAN_ALLOW } else { libc::FAN_DENY };
-    let _may_have_been_killed = rustix::io::write(&group.0, [descriptor.cast_unsigned(), verdict].as_bytes());
+fn answer(group: &Group, descriptor: i32, verdict: Verdict) {
+    let send = |word| rustix::io::write(&group.0, [descriptor.cast_unsigned(), word].as_bytes());
+    let _may_have_been_killed = match verdict {
+        Verdict::Allowed => send(libc::FAN_ALLOW),
+        Verdict::Refused => send(libc::FAN_DENY),
+        Verdict::Failed => send(DENY_WITH_EIO).or_else(|_| send(libc::FAN_DENY)),
+    };
 }

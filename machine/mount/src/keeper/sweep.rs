@@ -4,7 +4,8 @@
 //! nothing yet, so the sweep goes round them, and leaves behind any thread that has met one. A page can also stay locked
 //! because its reader lacks a core. Nothing says which page that is, so the range of a drop that takes long is halved.
 //!
-//! Files of one rank take turns, a step at a time, so that large ones do not delay the rest.
+//! Files of one rank take turns, a step at a time, so that large ones do not delay the rest. Where a file has many pages, all
+//! threads share it, so that none of them takes time from it for a later rank.
 //!
 //! An exit waits for nothing but write-backs. So if a file may have a mapping with no descriptor, one of those, its **anchor**,
 //! is left to the node. Its pages cannot be dropped, and are hidden instead. A drop locks such a page and waits. A second one
@@ -19,18 +20,21 @@ use std::time::{Duration, Instant};
 
 use larkfs_vfs::Vnode;
 
+use super::pace::{Cores, Precedence};
 use crate::dirty_limit::HIDDEN_BYTES_MAX;
 use crate::linux::caches::drop_pages;
 use crate::shared::{Slot, Slots};
 use crate::wire::abi::{self, ReadIn, WriteIn, op};
 use crate::wire::{Device, Request};
 
-const BUSY_THREADS_MAX: usize = 4;
 const STACK_BYTES: usize = 64 * 1024;
 /// About two milliseconds of work, if all of those pages are there.
 const STEP_BYTES: u64 = 4 << 20;
 /// A step that ends so soon has found few pages, and the next is longer.
 const QUICK: Duration = Duration::from_micros(100);
+/// After one that takes so long, the steps that follow are shared out.
+const SLOW: Duration = Duration::from_micros(400);
+const SHARED_STEPS_PER_THREAD: u64 = 2;
 const STUCK_AFTER: Duration = Duration::from_millis(20);
 const HALVING_INTERVAL: Duration = Duration::from_millis(2);
 const TRUNCATION_IN_THE_WAY_AFTER: Duration = Duration::from_millis(100);
@@ -65,6 +69,7 @@ struct Work {
     queued: BTreeMap<(u8, u64), Piece>,
     running: BTreeMap<u64, Running>,
     last_number: u64,
+    busy_threads_max: usize,
     threads_starting: usize,
     hiding_threads: usize,
     anchors_being_hidden: usize,
@@ -90,6 +95,7 @@ impl Sweep {
     pub fn begin(&mut self, ranks: BTreeMap<Vnode, u8>, lingering: BTreeSet<Vnode>) {
         let whole = |(vnode, rank)| Piece { rank, vnode, bytes: 0..u64::MAX, step_bytes: STEP_BYTES };
         let mut work = lock(&self.work);
+        work.busy_threads_max = Cores::of(std::process::id()).threads();
         work.queued.clear();
         work.queue(ranks.into_iter().map(whole));
         work.running.clear();
@@ -162,7 +168,7 @@ impl Sweep {
             work.halve_stuck(now);
         }
         let busy = work.running.len() - stuck.min(STUCK_THREADS_MAX) + work.threads_starting;
-        for _ in 0..BUSY_THREADS_MAX.saturating_sub(busy).min(work.queued.len()) {
+        for _ in 0..work.busy_threads_max.saturating_sub(busy).min(work.queued.len()) {
             work.threads_starting += usize::from(self.spawn(drop_pieces));
         }
         false
@@ -205,7 +211,11 @@ impl Sweep {
 
     fn spawn(&self, job: impl FnOnce(&Device, &Mutex<Work>) + Send + 'static) -> bool {
         let (device, work) = (self.device.clone(), self.work.clone());
-        new_thread().spawn(move || job(&device, &work)).is_ok()
+        let run = move || {
+            Precedence::Sweeping.take();
+            job(&device, &work)
+        };
+        new_thread().spawn(run).is_ok()
     }
 }
 
@@ -223,12 +233,17 @@ fn drop_pieces(device: &Device, shared: &Mutex<Work>) {
         work.running.insert(number, Running { piece, began, halve_at: began + STUCK_AFTER, looks: 0 });
         drop(work);
         drop_pages(device.0.as_fd(), vnode, step);
-        let is_quick = began.elapsed() < QUICK;
+        let took = began.elapsed();
         work = lock(shared);
         let Some(Running { piece, .. }) = work.running.remove(&number) else { return };
-        let step_bytes = if is_quick { piece.step_bytes.saturating_mul(64) } else { STEP_BYTES };
-        let rest = Piece { step_bytes, ..piece.clone() }.within(piece.first_step().end..u64::MAX);
-        work.queue(rest);
+        let step_bytes = if took < QUICK { piece.step_bytes.saturating_mul(64) } else { STEP_BYTES };
+        let shared_steps =
+            if took < SLOW { 0 } else { SHARED_STEPS_PER_THREAD * work.busy_threads_max as u64 };
+        let start_of = |step| piece.first_step().end.saturating_add(step * STEP_BYTES);
+        let shared = (0..shared_steps).map(|step| start_of(step)..start_of(step + 1));
+        // What lies beyond them goes first, so that more is queued before they have run out.
+        let rests = std::iter::once(start_of(shared_steps)..u64::MAX).chain(shared);
+        work.queue(rests.filter_map(|bytes| Piece { step_bytes, ..piece.clone() }.within(bytes)));
     }
 }
 

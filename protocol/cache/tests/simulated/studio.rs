@@ -63,6 +63,7 @@ impl Studio {
             is_forgotten: false,
             machine_tag: 0,
             is_restarting: false,
+            given_back: 0,
             role: Default::default(),
         };
         let slot = |index| Slot { node: id_of(index % holders), previous: None };

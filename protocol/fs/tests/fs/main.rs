@@ -28,5 +28,6 @@ mod roll_calls;
 mod shorthand;
 mod situations;
 mod stores;
+mod sweep_times;
 mod times;
 mod tokens;

@@ -154,3 +154,23 @@ fn a_node_that_has_heard_how_full_the_disks_are_never_forgets_it() {
         assert_eq!(informed.len(), 5, "in seed {seed}");
     }
 }
+
+/// Stores take different times to open, and a sum of some of them would show the cluster as smaller than it is (K26).
+#[test]
+fn the_first_sum_of_the_disks_after_a_cold_start_has_all_of_them() {
+    for seed in 0..12 {
+        let studio = &Studio::up(seed, 3);
+        studio.run_for(seconds(3.0));
+        let all_bytes = studio.node(0).view().cluster_space().configured_bytes;
+        (0..3).for_each(|index| studio.kill(index));
+        for index in 0..3 {
+            start(studio, index);
+            studio.run_for(seconds(0.1 * seed as f64));
+        }
+        let sums = || Vec::from_iter(studio.running().map(|it| it.view().cluster_space().configured_bytes));
+        assert!(studio.run_until(seconds(20.0), || {
+            assert!(sums().iter().all(|&it| it == 0 || it == all_bytes), "in seed {seed}: {:?}", sums());
+            sums() == [all_bytes; 3]
+        }));
+    }
+}

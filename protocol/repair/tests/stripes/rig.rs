@@ -60,6 +60,7 @@ impl Rig {
             is_forgotten: false,
             machine_tag: 0,
             is_restarting: false,
+            given_back: 0,
             role: Default::default(),
         };
         let slots = (1..=slots).map(|index| Slot { node: id(index), previous: None }).collect();

@@ -1,0 +1,28 @@
+//! The processes that descend from a thread's.
+//!
+//! Their `maps` would say more. But whoever reads that holds the process's memory, and so can let it exit before its stores to
+//! a mapping are saved. The lists of children hold nothing.
+
+use std::collections::{BTreeMap, BTreeSet};
+use std::fs;
+
+/// For each list of threads, how many processes descend from theirs.
+pub fn count_descendants(lists: Vec<Vec<u32>>) -> Vec<u32> {
+    let mut children = BTreeMap::new();
+    let mut count = |mut unvisited: Vec<u32>| {
+        let mut found = BTreeSet::new();
+        while let Some(parent) = unvisited.pop() {
+            let own = children.entry(parent).or_insert_with(|| children_of(parent));
+            unvisited.extend(own.iter().filter(|&&child| found.insert(child)));
+        }
+        found.len() as u32
+    };
+    lists.into_iter().map(&mut count).collect()
+}
+
+/// Linux lists them by thread.
+fn children_of(thread: u32) -> Vec<u32> {
+    let threads = fs::read_dir(format!("/proc/{thread}/task")).into_iter().flatten().flatten();
+    let lists = threads.filter_map(|it| fs::read_to_string(it.path().join("children")).ok());
+    lists.flat_map(|list| Vec::from_iter(list.split_whitespace().filter_map(|it| it.parse().ok()))).collect()
+}
