@@ -13,36 +13,36 @@ use larkfs_world::{Computer, World};
 
 use crate::cluster::{ARTIST, LEASE_ENDS, Workstation, cluster_on, config, flags, mode};
 
-const PAGE: usize = 4096;
-const HERE: usize = 4;
-const CALL_TIME_MAX: Duration = Duration::from_secs(60);
+pub const PAGE: usize = 4096;
+pub const HERE: usize = 4;
+pub const CALL_TIME_MAX: Duration = Duration::from_secs(60);
 /// Longer than the mount's own waits for a call, and shorter than a manager's for a node.
-const WHILE: Duration = Duration::from_secs(5);
+pub const WHILE: Duration = Duration::from_secs(5);
 
 /// A call that may not have returned.
-struct Running<T>(Rc<RefCell<Option<T>>>);
+pub struct Running<T>(pub Rc<RefCell<Option<T>>>);
 
-struct Scene<'a> {
-    world: &'a World,
+pub struct Scene<'a> {
+    pub world: &'a World,
     /// The machine whose call is stopped.
-    here: &'a Workstation,
-    there: &'a Workstation,
+    pub here: &'a Workstation,
+    pub there: &'a Workstation,
     /// The program that makes it.
-    program: Program,
+    pub program: Program,
     /// A name that no earlier step has used.
-    path: &'static str,
-    step: usize,
-    is_last: Cell<bool>,
+    pub path: &'static str,
+    pub step: usize,
+    pub is_last: Cell<bool>,
 }
 
-fn start<T: 'static>(station: &Workstation, call: impl Future<Output = T> + 'static) -> Running<T> {
+pub fn start<T: 'static>(station: &Workstation, call: impl Future<Output = T> + 'static) -> Running<T> {
     let outcome = Rc::new(RefCell::new(None));
     let running = Running(outcome.clone());
     station.computer.system().spawn(async move { drop(outcome.replace(Some(call.await))) });
     running
 }
 
-fn start_as<T: 'static>(
+pub fn start_as<T: 'static>(
     station: &Workstation,
     uid: u32,
     call: impl AsyncFnOnce(Program) -> T + 'static,
@@ -52,7 +52,7 @@ fn start_as<T: 'static>(
 }
 
 impl Scene<'_> {
-    fn stop<T: 'static>(&self, call: impl AsyncFnOnce(Program) -> T + 'static) -> (Stop, Running<T>) {
+    pub fn stop<T: 'static>(&self, call: impl AsyncFnOnce(Program) -> T + 'static) -> (Stop, Running<T>) {
         let (stop, program) = (self.program.stop_after(self.step), self.program.clone());
         let running = start(self.here, async move { call(program).await });
         assert!(self.world.run_until(CALL_TIME_MAX, || stop.is_reached() || running.0.borrow().is_some()));
@@ -61,21 +61,21 @@ impl Scene<'_> {
     }
 
     /// It may also wait for the call that is stopped.
-    fn returns<T>(&self, running: &Running<T>) -> bool {
+    pub fn returns<T>(&self, running: &Running<T>) -> bool {
         self.world.run_until(WHILE, || running.0.borrow().is_some())
     }
 
-    fn finish<T>(&self, running: Running<T>) -> T {
+    pub fn finish<T>(&self, running: Running<T>) -> T {
         assert!(self.world.run_until(CALL_TIME_MAX, || running.0.borrow().is_some()), "a call hangs");
         running.0.take().unwrap()
     }
 
-    fn open(&self, flags: OpenFlags) -> File {
+    pub fn open(&self, flags: OpenFlags) -> File {
         let (program, path) = (self.program.clone(), self.path);
         self.finish(start(self.here, async move { program.open(path, flags).await.unwrap() }))
     }
 
-    fn write_there(&self, offset: usize, bytes: Vec<u8>) -> Running<()> {
+    pub fn write_there(&self, offset: usize, bytes: Vec<u8>) -> Running<()> {
         let path = self.path;
         start_as(self.there, 0, async move |it| {
             let file = it.open(path, flags(AccessMode::WriteOnly)).await.unwrap();
@@ -84,22 +84,22 @@ impl Scene<'_> {
         })
     }
 
-    fn below(&self, name: &str) -> &'static str {
+    pub fn below(&self, name: &str) -> &'static str {
         format!("{}/{name}", self.path).leak()
     }
 
-    fn make_directories(&self, names: &[&str]) {
+    pub fn make_directories(&self, names: &[&str]) {
         for dir in [""].iter().chain(names).map(|it| self.below(it)) {
             self.there.run(async move |it| it.mkdir(dir).await.unwrap());
         }
     }
 
-    fn move_there(&self, from: &'static str, to: &'static str) -> Running<()> {
+    pub fn move_there(&self, from: &'static str, to: &'static str) -> Running<()> {
         start_as(self.there, 0, async move |it| it.rename(from, to, RenameMode::Replace).await.unwrap())
     }
 }
 
-fn at_each_step(test: impl Fn(&Scene)) {
+pub fn at_each_step(test: impl Fn(&Scene)) {
     for is_recent in [false, true] {
         let (world, stations) = cluster_on(Settings { is_recent, ..Settings::default() }, Computer::system);
         let (world, here, there) = (&world, &stations[HERE], &stations[0]);
@@ -644,12 +644,12 @@ fn a_link_whose_file_is_opened_meanwhile_holds_up_no_save() {
     }
 }
 
-fn kill_node(Scene { here, .. }: &Scene) {
+pub fn kill_node(Scene { here, .. }: &Scene) {
     here.linux.set_node_state(NodeState::Dead);
     here.computer.kill();
 }
 
-fn start_node(Scene { here, there, .. }: &Scene) -> Node {
+pub fn start_node(Scene { here, there, .. }: &Scene) -> Node {
     here.computer.restart();
     let (linux, rpc, config) = (here.linux.clone(), here.computer.rpc(), config(HERE, &there.computer));
     here.computer.run(async move { linux.start_node(&rpc, config).await.unwrap() })
