@@ -1622,3 +1622,11 @@ One later change is unjudged: N54's script went from `fixed` to a `race` of [N15
 ## The checks of ab550be8
 `.ci/run` passed once on a clean clone. The drill with both mounts then passed 120 runs of 120, a drill of kills and pauses on the default mount 60 of 60, and N47's script 18 of 18.
 An independent record of 128,951 calls under 88 faults showed no silent loss. It had 26 torn reads that fit N147, and nine errors of `fsync` or unlocking that were not traced.
+
+## The rule for handles, and the order of writes
+| Test | Change | Verdict |
+|---|---|---|
+| `known/long_read.py`, `one_read_of_up_to_1020_kib_sees_one_version` | They held a rule that has changed on purpose. [order-of-writes.md](order-of-writes.md) names what replaces each. | Unjudged |
+| `a_read_shows_one_version` in `steps.rs` | Its mark is now `limit`, under the same changed rule. | Unjudged |
+| `a_file_is_busy_while_it_is_written_...` in `fs/tests` | The client no longer says whether a file is busy. The same steps now look at whether the reader has been refused its token. | Unjudged |
+| `two_ring_reads_in_a_batch.py`, both forms | From `race` to `fixed`. | Unjudged |

@@ -21,7 +21,7 @@ In each, whoever is waited for may be waiting for this very answer, or for ever.
 |---|---|
 | `reach_for_save`, beside a waiting request or after that minute | K52. |
 | `reach_for_stat`, 10 s | `stat` shows a size that a mapping does not reach, as in K52. |
-| `Vfs::pause`, 250 ms or 4 s, and `await_piece`, 1 s | The pieces of a write in place, or of a direct append (N156), are saved apart. |
+| `Vfs::pause`, 250 ms or 4 s, and `await_piece`, 1 s | The pieces of a write in place are saved apart. |
 | `await_following`, 100 ms beside a move here, and a mover's turn, 30 s | `getcwd` is old after the `rename` has returned. |
 | The revocation of a loan, 500 ms | An errand that had merely stalled gives an old name a timeout. |
 | `collect_write_backs`, 2 s behind a truncation, before Linux 6.16 | The stores come with no token, and can be dropped with an error. |

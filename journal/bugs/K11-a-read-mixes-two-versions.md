@@ -9,3 +9,5 @@ The evidence: Check 12; `fixed-cases.md`, change 1.
 
 ## State
 Open. `lab/kernel/tests/kernel/steps.rs` shows it. Linux reports neither the start nor the end of a cached read, so only direct I/O for every reader would cure it. That was not tried.
+
+It is now a limit, and P5 says so. Direct I/O for readers loses data ([cached-or-direct.md](../cached-or-direct.md)). [order-of-writes.md](../order-of-writes.md) has what still holds.

@@ -29,3 +29,6 @@ So a program that rewrites a block by its offset is spared, which the table fear
 
 **Cost.** A program that seeks back between two such writes gets `ESPIPE` needlessly, on any kernel after 6.12.
 **What is left.** The position is still wrong, so the bug stays open. Reads are not refused, since that would take a look in `/proc` for each of them.
+
+## With one mount
+On a kernel that has the fault, only a handle with `O_WRONLY` and `O_APPEND` is direct ([cached-or-direct.md](../cached-or-direct.md)). So no read and no write goes to a wrong place, and only an appender's position is left.

@@ -34,3 +34,7 @@ By reading, `in_safe_hands` leaves `first_piece` set. Clearing it there would no
 No cure was tried. The fix stays, since the old bug tore records in silence. `newmount/append_beside_chown_gives_eintr.py` is expected to fail.
 
 That test also saw one append of 3,000 bytes in two pieces, with its full count, beside renames and links in a cluster with both mounts. Its logs were lost, and ten smaller rounds passed. N156's row has it.
+
+## Beside `chown`
+Any other request that has the inode's lock now ends the wait for a further piece. `a_change_of_owner_ends_an_append_that_ends_with_a_page` fails without that.
+The same test with `chmod` passed either way: only a change of owner waits for the other machine's kernel.

@@ -54,3 +54,6 @@ No kernel that asks for a rest was at hand. By the source, `io_rw_should_retry` 
 **Open.** A worker's first try and a linked read still look like a rest (`two_ring_reads_in_a_batch.py by_worker`). A trial of the kernel as the node starts would cure that where no rest is asked for. It was not built.
 
 An independent test on that build chose sizes that collide. Of 180 batches each, 90 by workers were wrong, 107 linked ones, 105 with `IOSQE_IO_DRAIN`, and no plain one. 0.2.0 had none wrong there, so this is a regression.
+
+## With one mount
+On a kernel that has the fault, only a handle with `O_WRONLY` and `O_APPEND` is direct ([cached-or-direct.md](../cached-or-direct.md)). So no read and no write goes to a wrong place, and only an appender's position is left.

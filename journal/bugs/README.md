@@ -383,7 +383,9 @@ The *first audit of the code* is the [hostile reading of `d214d2e`](../open-bugs
 - [N153](N153-restore-trips-a-quota.md): A restore's spare copy takes its tree over the quota.
 - [N154](N154-a-link-beside-an-open-holds-up-saves.md): A link beside an open holds up saves.
 - [N155](N155-a-stall-tears-an-append.md): A stall tears an append.
+- [N156](N156-a-direct-append-was-split.md): A direct append was split.
 - [N157](N157-heir-by-a-mapping-is-missed.md): A lock's heir that has only a mapping is missed after a restart.
+- [N158](N158-an-interruption-overtook-its-request.md): An interruption overtook its request.
 - [W49](W49-syncfs-saves-nothing.md): `sync` and `syncfs` succeed and save nothing.
 - [W50](W50-a-stopped-mount-seemed-empty.md): A stopped node's mount point seemed empty.
 - [W53](W53-a-mapping-beside-a-write.md): A mapping fell short of a size that had been shown.

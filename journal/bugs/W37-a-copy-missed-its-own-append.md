@@ -29,3 +29,7 @@ A notice can count an append twice while its commit is unanswered. A fill or an 
 **Cost** (reasoned). One question and one notice for an append that has been overtaken. A log with one machine pays nothing.
 
 **State.** `copy_misses_its_own_append.py` then missed no line in three runs, of about 2,100 copies. But 0.2.0 missed only 1 of 951 on that host, so this does not show that no form is left, and the row stays.
+
+## Its test hung on the mount that stayed
+The node's own `fchownat`, which shows the kernel a new time, still counted as a possible resizer after it had ended. So the next size waited for the inode's lock, which the test's stalled append had, and the other machine's save waited for that size.
+An errand that has ended now resizes nothing (`until_taken` in `vfs/settling.rs`). `a_stalled_direct_append_holds_up_no_other_machines` in `lab/kernel` fails without that.

@@ -36,3 +36,6 @@ Each form needs a call that the kernel splits: before Linux 6.13, or with parts 
   The ring's table of parts may be used again as soon as it has been submitted, so to append what it points to could save bytes that were never written.
 - **One that is not synchronous** could be kept in the buffer until somebody is seen to hold the inode's lock. That was not tried. Every recall and every full buffer would then wait for the guard and for the program.
 - **A 32-bit program's `writev`, and one of several appends in an `io_submit`,** are not forced. The first needs a narrower table to be read, and the second needs the node to follow the call from request to request. Neither was tried.
+
+## With one mount
+The reading of a caller's parts and the raised limit have gone with the old mount. The pieces are kept together as in [N156](N156-a-direct-append-was-split.md), on every kernel.

@@ -89,7 +89,7 @@ impl Kernel for Linux {
         Abilities {
             opens_by_handle: true,
             maps_direct_files: self.settings.is_recent,
-            advances_direct_files: true,
+            advances_direct_files: !self.keeps_positions.get(),
             copies_write_backs: !self.settings.is_recent,
         }
     }

@@ -53,6 +53,7 @@ pub struct Linux {
     pub(crate) hurried: RefCell<Vec<u32>>,
     pub(crate) hurry_began: Signal,
     pub(crate) stops: Rc<Stops>,
+    pub(crate) keeps_positions: Cell<bool>,
     node: Cell<NodeState>,
     /// How many of the node's processes have died.
     pub(crate) deaths: Cell<u64>,
@@ -91,6 +92,7 @@ impl Linux {
             hurried: RefCell::default(),
             hurry_began: Signal::default(),
             stops: Rc::default(),
+            keeps_positions: Cell::new(false),
             node: Cell::new(NodeState::Dead),
             deaths: Cell::new(0),
             node_changed: Signal::default(),
@@ -119,6 +121,11 @@ impl Linux {
             vfs.client().clone()
         })
         .await
+    }
+
+    /// Whether it is one of the builds in which io_uring leaves a direct handle's position as it is.
+    pub fn keep_positions(&self, keeps: bool) {
+        self.keeps_positions.set(keeps);
     }
 
     /// As a clean stop does.

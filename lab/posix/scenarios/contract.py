@@ -4,6 +4,7 @@ import fcntl
 import itertools
 import mmap
 import os
+import random
 
 from actors import Actor
 from scenario import NOBODY, Event, down, equal, fails, finish, main, opened, root_scenario, save, scenario, sh, start
@@ -50,6 +51,55 @@ def a_direct_read_of_up_to_1020_kib_sees_one_version(a, b, *_):
         reads = list(reads_amid_saves(a / name, reader / name, os.O_DIRECT))
         equal({len(versions) for versions in reads}, {1})
         equal(reads, sorted(reads))
+
+
+def count_up(path, flags, places, length):
+    """Writes a rising number to each place in turn, and saves them now and then."""
+    with open(os.open(path, flags), "wb", 0) as file:
+        for number in range(1, 250):
+            for place in places:
+                os.pwrite(file.fileno(), bytes([number]) * length, place)
+            if number % 4 == 0:
+                os.fsync(file)
+
+
+@scenario
+def a_direct_read_shows_no_write_without_an_earlier_one(a, b, *_):
+    """The kernel passes on at most 256 pages of the caller's buffer at a time, and a buffer may start inside a page."""
+    buffer = memoryview(mmap.mmap(-1, 1 << 20))[4095:][:REQUEST_BYTES]
+    for flags, reader in itertools.product([os.O_WRONLY, os.O_RDWR], [a, b]):
+        (a / "f").write_bytes(bytes(REQUEST_BYTES))
+        writer = start(count_up, a / "f", flags, [0, REQUEST_BYTES - 8], 8)
+        with open(os.open(reader / "f", os.O_DIRECT), "rb", 0) as file:
+            while writer.is_alive():
+                equal(os.preadv(file.fileno(), [buffer], 0), REQUEST_BYTES)
+                assert buffer[-1] <= buffer[0], "a later write shows without an earlier one"
+        finish(writer)
+
+
+@scenario
+def once_a_write_has_been_seen_no_later_read_lacks_it_or_an_earlier_one(a, b, c, *_):
+    """Each machine's reader takes turns at `read`, a mapping and `O_DIRECT`."""
+    length, is_over = 100_000, Event()
+    places = [100, 2 << 20]
+
+    def follow(path):
+        cached, direct, least = os.open(path, os.O_RDONLY), os.open(path, os.O_DIRECT), [0] * 4
+        spots = [place + within for place in places for within in (0, length - 1)]
+        with mmap.mmap(cached, 0, prot=mmap.PROT_READ) as mapping:
+            looks = [lambda at: os.pread(cached, 1, at)[0]] * 3
+            looks += [mapping.__getitem__, lambda at: os.pread(direct, 1, at)[0]]
+            while not is_over.is_set():
+                way, spot = random.randrange(len(looks)), random.randrange(len(spots))
+                number = looks[way](spots[spot])
+                assert number >= least[spot], f"way {way} on {path} gave {number} at {spots[spot]} after {least}"
+                least = [max(it, number - (other > spot)) for other, it in enumerate(least)]
+
+    for name, flags in ("write-only", os.O_WRONLY), ("both", os.O_RDWR):
+        (a / name).write_bytes(bytes(places[-1] + length)), is_over.clear()
+        readers = [start(follow, it / name) for it in (a, a, b, c)]
+        count_up(a / name, flags, places, length), is_over.set()
+        finish(*readers)
 
 
 def leave_unsaved(writer):

@@ -61,12 +61,21 @@ fn replace(dir: &Path, source: &Path, kind: &str) -> io::Result<OwnedFd> {
 }
 
 fn mount_beneath(dir: &Path, source: &Path, kind: &str) -> io::Result<OwnedFd> {
-    let (device, context) = (open_device()?, mount::fsopen("fuse", FsOpenFlags::FSOPEN_CLOEXEC)?);
+    let device = open_device()?;
+    let new = mount_nowhere(source, kind, &root_options(&device))?;
+    let flags = MoveMountFlags::MOVE_MOUNT_F_EMPTY_PATH | MoveMountFlags::MOVE_MOUNT_BENEATH;
+    mount::move_mount(&new, "", CWD, dir, flags)?;
+    Ok(device)
+}
+
+/// Makes a mount that only the result leads to.
+pub(crate) fn mount_nowhere(source: &Path, kind: &str, options: &str) -> io::Result<OwnedFd> {
+    let context = mount::fsopen("fuse", FsOpenFlags::FSOPEN_CLOEXEC)?;
     mount::fsconfig_set_string(&context, "source", source)?;
     if let Some(subtype) = kind.strip_prefix("fuse.") {
         mount::fsconfig_set_string(&context, "subtype", subtype)?;
     }
-    for option in root_options(&device).split(',') {
+    for option in options.split(',') {
         match option.split_once('=') {
             Some((name, value)) => mount::fsconfig_set_string(&context, name, value)?,
             None => mount::fsconfig_set_flag(&context, option)?,
@@ -76,8 +85,5 @@ fn mount_beneath(dir: &Path, source: &Path, kind: &str) -> io::Result<OwnedFd> {
     let attributes = MountAttrFlags::MOUNT_ATTR_NOSUID
         | MountAttrFlags::MOUNT_ATTR_NODEV
         | MountAttrFlags::MOUNT_ATTR_NOATIME;
-    let new = mount::fsmount(&context, FsMountFlags::FSMOUNT_CLOEXEC, attributes)?;
-    let flags = MoveMountFlags::MOVE_MOUNT_F_EMPTY_PATH | MoveMountFlags::MOVE_MOUNT_BENEATH;
-    mount::move_mount(&new, "", CWD, dir, flags)?;
-    Ok(device)
+    Ok(mount::fsmount(&context, FsMountFlags::FSMOUNT_CLOEXEC, attributes)?)
 }

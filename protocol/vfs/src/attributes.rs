@@ -41,6 +41,9 @@ impl Vfs {
         self.note_asker(origin, vnode);
         self.await_before_retry(origin, vnode).await;
         let mut attr = self.present_attr(vnode).await?;
+        if fh.is_some() && self.await_swept_write(origin, vnode).await {
+            attr = self.present_attr(vnode).await?;
+        }
         self.await_growth_by_hole(vnode).await;
         fh.and_then(|_| self.pages.of(vnode)).inspect(|pages| pages.padding.note_reader(origin.thread));
         if attr.kind == Kind::Directory {

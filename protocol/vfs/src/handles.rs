@@ -1,4 +1,8 @@
 //! Open files and directories. Each has the same number for the kernel and the client, also after a restart.
+//!
+//! A file's handle that can read is **cached**, and one that cannot is **direct**. A direct read pins its buffer, which may be a
+//! page that a sweep is about to drop, and mapping a direct handle drops all pages. A cached write is in the pages before the
+//! node has been asked.
 
 use std::cell::RefCell;
 use std::collections::{BTreeMap, BTreeSet};
@@ -6,6 +10,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use larkfs_fs::{Client, Handle};
 
 use crate::ids::{Fh, Vnode};
+use crate::kernel::Abilities;
 use crate::notes::{Note, Noted, Notes};
 use crate::types::{AccessMode, OpenFlags, OpenHandle};
 
@@ -20,6 +25,19 @@ pub(crate) struct Handles {
 impl Fh {
     pub(crate) fn handle(self) -> Handle {
         Handle(self.0)
+    }
+}
+
+impl OpenFlags {
+    pub(crate) fn is_direct(self, abilities: Abilities) -> bool {
+        // Otherwise each call through io_uring at the handle's position would repeat or overwrite the one before.
+        let is_safe = abilities.advances_direct_files;
+        match self.access {
+            AccessMode::ReadOnly => false,
+            AccessMode::WriteOnly => is_safe || self.append,
+            // A cached append is copied into the pages at the kernel's end, wherever it will land.
+            AccessMode::ReadWrite => is_safe && self.append && abilities.maps_direct_files,
+        }
     }
 }
 
@@ -64,6 +82,13 @@ impl Handles {
 
     pub fn has_any(&self, vnode: Vnode, matches: impl Fn(OpenFlags) -> bool) -> bool {
         self.open.borrow().values().any(|(open, _)| open.vnode == vnode && matches(open.flags))
+    }
+
+    /// An earlier process may have found the kernel less able.
+    pub fn may_have_cached_writer(&self, vnode: Vnode, abilities: Abilities) -> bool {
+        let advances_direct_files = abilities.advances_direct_files && self.inherited_of(vnode).is_empty();
+        let abilities = Abilities { advances_direct_files, ..abilities };
+        self.has_any(vnode, |flags| flags.access != AccessMode::ReadOnly && !flags.is_direct(abilities))
     }
 
     pub fn any_writer(&self, vnode: Vnode) -> Option<Fh> {

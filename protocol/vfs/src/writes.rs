@@ -10,9 +10,11 @@
 //! | `closes` | Which writes no `close` may follow. |
 //! | `contests` | Taking turns with another machine at a file's end. |
 //! | `cuts` | Keeping cached writes from the page that a lower size clears. |
+//! | `followers` | Taking a file's last page from its readers before a direct write does. |
 //! | `holes` | Keeping a new hole out of the pages until its caller has cleared them. |
+//! | `order` | Keeping a write in sight once a reader here has seen it. |
 //! | `pauses` | Taking the inode's lock, so that a token goes between two calls. |
-//! | `pieces` | Keeping the pieces of a cached append together. |
+//! | `pieces` | Keeping the pieces of an append together. |
 //! | `shares` | Bounding the memory of writes that wait. |
 //! | `stores`, `originals` | Stores to mappings, and what their pages held before. |
 //! | `partings` | Dropping what can be dropped, while dirty pages wait for another machine. |
@@ -23,7 +25,9 @@ mod appends;
 mod closes;
 mod contests;
 mod cuts;
+mod followers;
 mod holes;
+mod order;
 mod originals;
 mod partings;
 mod pauses;
@@ -49,8 +53,10 @@ use self::appends::FormerEnds;
 use self::closes::Closes;
 use self::contests::Contest;
 use self::cuts::Cuts;
+use self::followers::Followers;
 pub use self::holes::AllocateMode;
 use self::holes::Clearing;
+use self::order::Order;
 use self::originals::Originals;
 use self::pauses::Pauses;
 use self::pieces::FirstPiece;
@@ -97,6 +103,7 @@ pub(crate) struct Writing {
     pub closes: Closes,
     contest: Contest,
     pub cuts: Cuts,
+    followers: Followers,
     pub former_ends: FormerEnds,
     /// A write has found the file longer than the kernel has it, and no `stat` has seen that mended.
     pub is_behind_others: Cell<bool>,
@@ -105,6 +112,7 @@ pub(crate) struct Writing {
     pub noted_aim: Cell<Option<Noted>>,
     /// The size has fallen to this, and the rest of that page may yet be cleared.
     pub uncleared_cut: Cell<Option<u64>>,
+    pub order: Order,
     pub originals: Originals,
     pauses: Pauses,
     pub queued_fsync: Queued,
@@ -144,6 +152,7 @@ impl Vfs {
     ) -> Result<()> {
         let (pages, len) = (self.pages.of(vnode).ok_or(Error::Unusable)?, data.len() as u64);
         let (aim, is_cached) = (offset..offset + len, !flags.direct);
+        let _shown = pages.writing.order.begin(is_cached.then(|| aim.clone()));
         self.forget_cut_if_ended(&pages).await;
         let _changing = pages.begin_change();
         let _locked = pages.writing.former_ends.begin_request();
@@ -165,6 +174,10 @@ impl Vfs {
             let vet = is_cached.then(|| pages.writing.cuts.vet(offset));
             let (data, _share) = self.admit(origin.uid, data).await?;
             vet.map_or(Ok(()), |vet| vet(&data))?;
+            match is_cached && !self.may_append(origin, &pages, offset).await {
+                true => pages.writing.order.show(offset, &data),
+                false => pages.writing.order.withdraw(),
+            }
             match self.check_quota_above(vnode, Quotas::OPEN_FILE_GRACE).await {
                 Err(_) if larkfs_base::planted("quotas-drop-accepted-bytes") => return Ok(()),
                 checked => checked?,
@@ -199,6 +212,9 @@ impl Vfs {
                 // No other machine must append between the pieces of an append.
                 _ => self.acquire(&pages, handle, WriteMode::Write).await?,
             }
+            if flags.direct && place != Place::End {
+                self.show_direct_write(&pages, offset, &data).await;
+            }
             let last_piece = pages.writing.pauses.first_piece.get();
             if place == Place::End && last_piece.is_some_and(|it| it.is_cut_before(origin.thread, offset)) {
                 return Err(Error::Interrupted);
@@ -231,12 +247,15 @@ impl Vfs {
                 false => Saving::Later,
             };
             let _appending = (flags.direct && place == Place::End).then(|| pages.padding.begin_append());
-            let may_be_first = is_cached && may_go_on && start == self.client.size(vnode.ino());
+            let may_be_first = may_go_on && start == self.client.size(vnode.ino());
             let shows_in_size = place != Place::End && *self.kernel_sizes(vnode).end() < aim.end;
             let first_piece =
                 may_be_first.then(|| FirstPiece::new(fh, origin.thread, aim.end, shows_in_size));
             pages.writing.pauses.first_piece.set(first_piece);
+            let is_saved_apart = may_be_first && place == Place::End && saving == Saving::Now;
+            let wanted = is_saved_apart.then(|| self.client.want_write(vnode.ino()));
             self.client.write(handle, place, data, revoke, saving).await?;
+            wanted.into_iter().for_each(|wanted| self.keep_token_for_rest(&pages, wanted));
             let so_far = earlier_pieces.map_or(0, |it| it.1) + len as usize;
             pages.writing.awaiting_fsync.set(awaits_fsync.then_some((origin.thread, so_far)));
             // After a lapse, the kernel may not have heard of the records that it lands behind.
@@ -252,6 +271,9 @@ impl Vfs {
         }
         .await;
         pages.writing.pauses.first_piece.update(|it| it.filter(|_| written.is_ok()));
+        if written.is_err() {
+            pages.writing.order.withdraw();
+        }
         // Linux leaves a refused write's bytes in mappings, and would take them for stores if their page is dirty.
         stale = stale.or((is_cached && written.is_err()).then(|| aim.clone()));
         let grows = written.is_ok() && aim.end > *self.kernel_sizes(vnode).start();
@@ -272,6 +294,7 @@ impl Vfs {
         }
         ScopeGuard::into_inner(unanswered);
         written?;
+        pages.writing.followers.note_write();
         self.note_growth(vnode, aim.end);
         if let Some(may_go_on) = overtaken {
             drop(growing);

@@ -380,7 +380,7 @@ fn a_mapping_reaches_a_save_from_before_its_open() {
     });
 }
 
-#[larkfs_bugs::open(K11, "two versions")]
+#[larkfs_bugs::limit(K11, "two versions")]
 #[test]
 fn a_read_shows_one_version() {
     at_each_step(|scene @ &Scene { there, path, .. }| {

@@ -245,7 +245,7 @@ fn leave_node(kept: [RawFd; 2], node: Pid) -> io::Result<()> {
 
 /// For a new process, which has a copy of its parent's table and owns nothing in it.
 #[expect(unsafe_code)]
-pub(super) fn close_all_but<const N: usize>(mut kept: [RawFd; N]) -> io::Result<()> {
+pub(crate) fn close_all_but<const N: usize>(mut kept: [RawFd; N]) -> io::Result<()> {
     kept.sort_unstable();
     let mut first = 0;
     for next in kept.into_iter().chain([RawFd::MAX]) {

@@ -19,20 +19,19 @@ use crate::files::Open;
 const CREATION_WAIT: Duration = Duration::from_millis(500);
 
 impl Session {
-    /// Makes sure that a file which is counted as open was not deleted before that. Also says if it is [busy](Found::Opened).
-    pub async fn confirm_open(&self, open: &Open, may_write: bool) -> Result<(Attr, bool)> {
+    /// Makes sure that a file which is counted as open was not deleted before that.
+    pub async fn confirm_open(&self, open: &Open, may_write: bool) -> Result<Attr> {
         let ino = open.file.ino;
         // No token covers the marks.
         let must_ask = may_write || self.0.tokens.borrow().must_ask_to_open(ino);
         if let Some(view) = self.cached_inode(ino, None).filter(|view| view.attr.nlink > 0 && !must_ask) {
-            return Ok((view.attr, false));
+            return Ok(view.attr);
         }
         let answer = self.ask(Query::Inode { ino, from: 0, purpose: Purpose::OpenToMap { may_write } }).await;
         if let Ok(Found::Opened { lacks_writes: true, .. }) = answer.outcome {
             self.amend_marks(ino, Marking::Reopen).await?;
         }
-        let is_busy = matches!(answer.outcome, Ok(Found::Opened { is_busy: true, .. }));
-        Ok((inode_in(answer, ino)?.attr, is_busy))
+        Ok(inode_in(answer, ino)?.attr)
     }
 
     /// For a marking that need not keep its place among the file's commits.

@@ -23,7 +23,7 @@ impl Session {
 
     pub async fn follow_size(&self, ino: Ino) -> Result<()> {
         if self.0.files.is_read(ino) {
-            self.grow(ino, self.confirm_open(&self.0.files.count_open(ino), false).await?.0.size);
+            self.grow(ino, self.confirm_open(&self.0.files.count_open(ino), false).await?.size);
             self.wait_for_pages(ino).await;
         }
         Ok(())

@@ -12,9 +12,10 @@ const ROOT: Ino = Ino::ROOT;
 const NO_WAIT: Duration = Duration::from_millis(100);
 const SWEEP_TIME: Duration = Duration::from_secs(8);
 
+/// Whether its manager refuses a reader the token under which it would cache the file.
 fn is_busy(ws: &Workstation, ino: Ino) -> bool {
     let handle = ws.open(ino, Access::Read);
-    ws.run(async move |fs| (fs.is_busy(handle), fs.release(handle)).0)
+    ws.run(async move |fs| (!fs.holds_map(ino), fs.release(handle)).0)
 }
 
 /// `stat`, `ls -l` and `cat`. Returns the size that they all give.

@@ -73,8 +73,8 @@ impl Vfs {
         has_o_append: bool,
     ) -> Result<Place> {
         let (former, offset) = (&pages.writing.former_ends, aim.start);
-        let may_append =
-            former.next_piece.take() == Some((offset, origin.thread)) || self.was_end(pages, offset).await;
+        let may_append = self.may_append(origin, pages, offset).await;
+        former.next_piece.take();
         let is_clear = match has_o_append {
             true => self.kernel_sizes(pages.vnode()) == (offset..=offset),
             false => !may_append || self.is_end(pages, handle, offset).await?,
@@ -147,6 +147,12 @@ impl Vfs {
         // This changes only what a truncation to the same size does: the times and the privileges.
         self.client.fallocate(handle, 0..1, Allocate { zero: false, grow: false, revoke }).await?;
         Ok(Some(self.client.peek(pages.vnode().ino()).await?))
+    }
+
+    /// Whether a write aims where an append would.
+    pub(super) async fn may_append(&self, origin: Origin, pages: &FilePages, offset: u64) -> bool {
+        pages.writing.former_ends.next_piece.get() == Some((offset, origin.thread))
+            || self.was_end(pages, offset).await
     }
 
     async fn was_end(&self, pages: &FilePages, offset: u64) -> bool {

@@ -1,6 +1,6 @@
-//! Keeping the pieces of a cached append together.
+//! Keeping the pieces of an append together.
 //!
-//! The kernel splits such a call after its first page. If the first piece were saved and the token let go, another machine's
+//! The kernel splits a cached one after its first page, and a direct one after 256 pages of memory. If the first piece were saved and the token let go, another machine's
 //! append would come before the rest. A pause does not rule that out: it may be given up, and a later piece that waits out a
 //! lapse counts as one. So a save or a recall also waits until the rest has been taken, or the call is known to have ended.
 //!
@@ -19,7 +19,7 @@ use crate::vfs::Vfs;
 
 const LOOK_INTERVAL: Duration = Duration::from_millis(5);
 
-/// A cached write that has landed at the file's end, and whose call may go on.
+/// A write that has landed at the file's end, and whose call may go on.
 #[derive(Clone, Copy)]
 pub(super) struct FirstPiece {
     pub fh: Fh,
@@ -69,6 +69,21 @@ impl Vfs {
                 self.host.sleep(LOOK_INTERVAL).await;
             }
         }
+    }
+
+    /// For a piece that has been saved by itself, after which the client would let its token go. If that is lost all the same,
+    /// other machines may have appended behind the piece.
+    pub(super) fn keep_token_for_rest(&self, pages: &Rc<FilePages>, wanted: impl Sized + 'static) {
+        let (vfs, pages) = (self.shared(), pages.clone());
+        self.host.spawn(async move {
+            vfs.clone().finish_append(pages.clone()).await;
+            drop(wanted);
+            let first = &pages.writing.pauses.first_piece;
+            if let Some(piece) = first.get().filter(|it| !it.is_cut_short) {
+                first.set(Some(FirstPiece { is_cut_short: true, ..piece }));
+                vfs.take_lock(&pages).await;
+            }
+        });
     }
 
     /// A call that has stalled may have had no further piece, and then the next must not be refused. This is a request's

@@ -1,0 +1,47 @@
+//! Taking a file's last page from its readers here before a direct write does.
+//!
+//! Linux drops that page for such a write whoever holds it, so the size could rise only after the whole grace of
+//! [`padding`](crate::padding). A program that follows the file has soon copied its bytes. The page is then evicted, under a
+//! pause, since it must not be seen to have gone for another reason.
+
+use std::cell::Cell;
+use std::rc::Rc;
+
+use crate::pages::{FilePages, WHOLE_FILE};
+use crate::types::{AccessMode, OpenFlags};
+use crate::vfs::Vfs;
+
+#[derive(Default)]
+pub(crate) struct Followers {
+    /// Since the last write. A reader that comes back to the page is no follower, and keeps it.
+    has_evicted: Cell<bool>,
+}
+
+impl Followers {
+    pub(super) fn note_write(&self) {
+        self.has_evicted.set(false);
+    }
+}
+
+impl Vfs {
+    /// For a fill that is about to be answered with a padded page.
+    pub(crate) fn evict_for_direct_writer(&self, pages: &Rc<FilePages>) {
+        let writes_directly =
+            |it: OpenFlags| it.access != AccessMode::ReadOnly && it.is_direct(self.kernel.abilities());
+        if !self.client.is_open_for_writing(pages.vnode().ino())
+            || !self.handles.has_any(pages.vnode(), writes_directly)
+            || pages.writing.followers.has_evicted.replace(true)
+        {
+            return;
+        }
+        let (vfs, pages) = (self.shared(), pages.clone());
+        self.host.spawn(async move {
+            let _pause = vfs.pause_writes(pages.clone()).await;
+            let _no_fill_begins = pages.sweep(0..0);
+            pages.await_answers(&WHOLE_FILE).await;
+            if pages.writing.pauses.is_on() {
+                pages.padding.evict().await;
+            }
+        });
+    }
+}

@@ -1,0 +1,119 @@
+//! Keeping a write in sight once a reader here has seen it.
+//!
+//! A cached write is in the kernel's pages before the client has taken it, which may take a recall. If those pages are dropped
+//! meanwhile, the client's bytes are older than what readers have seen. So the write is **laid over** each fill until it is
+//! answered. A fill cannot wait for it instead, since the write may be waiting for whoever needs that fill's page.
+//!
+//! A direct write is the reverse: the client has it while the pages do not. So they go first, and it is then laid over fills too.
+
+use std::cell::{Cell, RefCell};
+use std::ops::Range;
+use std::pin::pin;
+use std::rc::Rc;
+
+use futures::future::select;
+use larkfs_base::{Bytes, Rope};
+use larkfs_host::Signal;
+
+use crate::ids::Vnode;
+use crate::kernel::SystemCall;
+use crate::pages::{FilePages, overlap};
+use crate::types::Origin;
+use crate::vfs::Vfs;
+
+#[derive(Default)]
+pub(crate) struct Order {
+    /// Where the unanswered write aims, and its bytes unless they are still waiting for their user's share of memory.
+    write: RefCell<Option<(Range<u64>, Option<Bytes>)>>,
+    /// The count of lapses when every write that was in the pages had last arrived.
+    complete_at_lapse: Cell<Option<u64>>,
+    changed: Signal,
+}
+
+impl Order {
+    /// For each write. Nothing of it is laid over a fill once the result has been dropped.
+    pub(super) fn begin(&self, cached: Option<Range<u64>>) -> impl Drop {
+        self.write.replace(cached.map(|aim| (aim, None)));
+        scopeguard::guard((), |()| self.withdraw())
+    }
+
+    pub(super) fn show(&self, offset: u64, bytes: &Bytes) {
+        self.write.replace(Some((offset..offset + bytes.len() as u64, Some(bytes.clone()))));
+        self.changed.notify();
+    }
+
+    /// The write has failed, or may land elsewhere.
+    pub(super) fn withdraw(&self) {
+        self.write.take().inspect(|_| self.changed.notify());
+    }
+
+    fn is_in(&self, bytes: &Range<u64>) -> bool {
+        self.write.borrow().as_ref().is_some_and(|(aim, _)| overlap(aim, bytes))
+    }
+
+    /// What a fill gives, for which the client has `filled`. `None` if it must wait [for the bytes](Order::until_known).
+    pub fn lay_over(&self, offset: u64, filled: Rope) -> Option<Rope> {
+        if larkfs_base::planted("fills-lack-a-waiting-write") {
+            return Some(filled);
+        }
+        let (write, end) = (self.write.borrow(), offset + filled.len() as u64);
+        let Some((aim, bytes)) = write.as_ref().filter(|(aim, _)| overlap(aim, &(offset..end))) else {
+            return Some(filled);
+        };
+        let (from, to) = (aim.start.max(offset), aim.end.min(end));
+        let mut shown = filled.slice(0..(from - offset) as usize);
+        shown.push(bytes.as_ref()?.slice((from - aim.start) as usize..(to - aim.start) as usize));
+        shown.append(filled.slice((to - offset) as usize..filled.len()));
+        Some(shown)
+    }
+
+    pub async fn until_known(&self) {
+        self.changed.wait_until(|| !matches!(*self.write.borrow(), Some((_, None)))).await
+    }
+
+    /// No call is between its pages and its request, as when some request has the inode's lock.
+    pub fn note_complete(&self, lapses: u64) {
+        if self.complete_at_lapse.replace(Some(lapses)) != Some(lapses) {
+            self.changed.notify();
+        }
+    }
+}
+
+impl Vfs {
+    /// From its end on, no page shows the bytes that this write replaces.
+    pub(super) async fn show_direct_write(&self, pages: &Rc<FilePages>, offset: u64, data: &Bytes) {
+        let size = self.client.size(pages.vnode().ino()).unwrap_or(u64::MAX);
+        let replaced = offset..size.min(offset + data.len() as u64);
+        if !replaced.is_empty() {
+            let _no_fill_begins = pages.sweep(0..0);
+            self.forget_pages(pages, replaced, false).await;
+            pages.writing.order.show(offset, data);
+        }
+    }
+
+    /// For a direct read, which goes by the client alone.
+    pub(crate) async fn await_shown_write(&self, vnode: Vnode, bytes: Range<u64>) {
+        let Some(pages) = self.pages.of(vnode) else { return };
+        let may_be_in_pages =
+            self.may_have_cached_writer(&pages) && (pages.has_had_pages() || self.handles.has_reader(vnode));
+        if may_be_in_pages || pages.writing.order.is_in(&bytes) {
+            self.pass_lock(vnode).await;
+        }
+    }
+
+    /// For a `read` at its gate. The keeper may have dropped the pages of a write whose request has yet to be sent. Returns
+    /// whether that was possible.
+    pub(crate) async fn await_swept_write(&self, origin: Origin, vnode: Vnode) -> bool {
+        let Some(pages) = self.pages.of(vnode) else { return false };
+        let order = &pages.writing.order;
+        let is_complete = || order.complete_at_lapse.get() == Some(self.lapses.count());
+        if is_complete() || !self.may_have_cached_writer(&pages) {
+            return false;
+        }
+        // An `lseek` has the lock itself.
+        if !matches!(self.kernel.system_call(origin).await, SystemCall::Seek | SystemCall::UNSEEN) {
+            select(self.pass_lock(vnode), pin!(order.changed.wait_until(is_complete))).await;
+        }
+        true
+    }
+}
