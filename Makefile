@@ -47,6 +47,7 @@ test-long: test-package
 	STORM_SECONDS=60 cargo test --release -p larkfs-posix --test scenarios storm -- --nocapture
 	cargo test --release -p larkfs-model -- --ignored --nocapture
 	cargo test --release -p larkfs-lab --test check -- --ignored
+	lab/formats/mixed-versions
 	cargo test --release -p larkfs-lab --test differential -- --ignored --nocapture
 
 # Holds real processes to the promised waits while one node dies or is sick: 5 s for any call on another node, and

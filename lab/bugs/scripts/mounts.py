@@ -81,6 +81,14 @@ def judge(case, count, *options, kind=Cluster):
     sys.exit(status)
 
 
+def upgrade(cluster, index):
+    """Stops a node of a mixed cluster, and starts this program in its place."""
+    cluster.stop(index)
+    cluster.kinds = cluster.kinds[:index] + "n" + cluster.kinds[index + 1 :]
+    cluster.start(index)
+    assert cluster.wait(lambda: cluster.is_mounted(index)), "the upgraded node did not mount"
+
+
 def restart(cluster, index):
     said = run("larkfs", "restart", "--out-of-turn", cluster.mounts[index])
     assert said[0] == 0, said
