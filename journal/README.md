@@ -30,6 +30,7 @@ Read these first.
 - [bounded-work.md](bounded-work.md): One `close` could freeze several nodes. Large changes are now published at once and merged in steps, and the simulator charges for work.
 - [client-parts.md](client-parts.md): The client was split into nine parts with private state, and 200 seeds showed that its behaviour had not changed.
 - [upgrades.md](upgrades.md): Each node converts an older release's metadata by itself, and one renaming makes that count.
+- [recorded-traffic.md](recorded-traffic.md): A leaked key opens no recorded datagram, and a restored machine repeats no nonce. The first design did not fit in a small packet.
 - [mixed-versions.md](mixed-versions.md): Two real builds of different levels could neither talk nor go back, until they were tried.
 - [restarts.md](restarts.md): A node becomes another build under running programs. Contested locks, half-done writes and large stores each broke the first version.
 - [several-disks.md](several-disks.md): A design for one store on several disks, which is not built.

@@ -7,6 +7,7 @@ use std::path::Path;
 
 use anyhow::{Context, Result, bail};
 use larkfs_net::Keys;
+use rustix::process::{DumpableBehavior, set_dumpable_behavior};
 
 const FILE_BYTES_MAX: u64 = 4096;
 
@@ -24,6 +25,8 @@ pub fn read(path: &Path) -> Result<Keys> {
     let shown = path.display();
     let advice =
         || format!("cannot use the key file {shown} (copy the cluster's, or make one with `larkfs keygen`)");
+    // A core dump would have the key, and the files that the node caches. A limit on its size does not bind a dump to a pipe.
+    set_dumpable_behavior(DumpableBehavior::NotDumpable).context("cannot turn off core dumps")?;
     let file = File::open(path).with_context(advice)?;
     let metadata = file.metadata().with_context(advice)?;
     let mut text = Vec::new();

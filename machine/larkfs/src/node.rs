@@ -25,6 +25,7 @@ use std::time::Duration;
 use anyhow::{Result, anyhow, bail};
 use larkfs_base::Build;
 use larkfs_host::rpc::Rpc;
+use larkfs_map::View;
 use larkfs_net::Network;
 use larkfs_node::{Config, Node};
 use larkfs_runtime::{Baton, memory};
@@ -80,7 +81,7 @@ pub fn run(options: NodeOptions) -> Result<()> {
         let parts = |mount| Parts { rpc: rpc.clone(), mount, began: host.now(), node: OnceCell::new() };
         std::future::ready(mount.logic(host, bare_baton).map(parts).map(Rc::new))
     })?;
-    start(&baton, config, post.clone());
+    start(&baton, config, network.clone(), post.clone());
     follow_seeds_until_joined(&baton, &options)?;
     http.map(|listener| http::serve(listener, baton.clone(), options.http_paths)).transpose()?;
 
@@ -218,11 +219,20 @@ fn reload_keys(options: &NodeOptions, network: &Network) {
     }
 }
 
-fn start(baton: &Baton<Rc<Parts>>, config: Config, post: Post) {
+async fn follow_level(view: View, network: Arc<Network>) {
+    loop {
+        let changed = view.map_changed().notified();
+        network.raise_level(view.map().level);
+        changed.await;
+    }
+}
+
+fn start(baton: &Baton<Rc<Parts>>, config: Config, network: Arc<Network>, post: Post) {
     baton.enter(|parts, host| {
         let parts = parts.clone();
         host.spawn(async move {
             let started = Node::start_with_history(&parts.rpc, config, |view, log, cache, history| {
+                view.host().spawn(follow_level(view.clone(), network));
                 parts.mount.show_history(history);
                 // The main thread needs the baton to act on this.
                 post.send(News::CanServe);

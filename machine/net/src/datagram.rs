@@ -1,70 +1,36 @@
 //! Sealed datagrams that cannot be replayed, with no clock and nothing on disk.
 //!
-//! ```text
-//! datagram   salt:[u8; 16]  counter:u64  sealed(dialect, sender, kind, payload)  tag
-//! ```
-//! Each run of a process draws a salt, and seals with a key made from it and the cluster key. A
-//! receiver takes a datagram only if it carries the random *ticket* that the receiver gave to that
-//! salt, and a counter that it has not seen. Otherwise it offers a ticket, and the sender repeats
-//! what it said. A receiver that has restarted, or forgotten a sender, draws a new ticket, so
-//! nothing recorded earlier, or meant for another node, is ever taken.
+//! A receiver takes a datagram only if it carries the random *ticket* that the receiver gave to that run of the sender, and a
+//! counter that it has not seen. Otherwise it offers a ticket, and the sender repeats what it said. A receiver that has
+//! restarted, or forgotten a sender, draws a new ticket, so nothing recorded earlier, or meant for another node, is ever taken.
+//!
+//! A node sends the datagrams of its cluster's level, and takes those of both: one that is joining does not know the level yet.
 
-use std::collections::{BTreeMap, VecDeque};
+mod level_7;
+mod level_8;
+mod peers;
+
 use std::net::SocketAddr;
 use std::sync::atomic::{AtomicBool, Ordering};
 use std::sync::{Arc, Mutex};
 use std::time::{Duration, Instant};
 use std::{io, thread};
 
-use larkfs_base::{Bytes, Level, Rope, codec};
+use larkfs_base::{Bytes, Level, Rope};
 use larkfs_host::Message;
 use mio::net::UdpSocket;
 use mio::{Events, Interest, Poll, Registry, Waker};
-use ring::aead::{AES_256_GCM, Aad, LessSafeKey};
-use ring::hkdf;
-use serde::{Deserialize, Serialize};
 
-use crate::dialect::Dialect;
-use crate::keys::{self, Key};
-use crate::record::nonce;
+use self::peers::Opened;
 use crate::threads::Source;
 use crate::urgency::hasten_this_thread_most;
-use crate::{Boot, Event, Local, lock, socket};
+use crate::{Boot, Event, Keys, Local, lock, socket};
 
 const DATAGRAM_BYTES_MAX: usize = 1500;
-/// In each direction. Beyond it, one is forgotten, which costs that peer a round trip.
-const PEERS_MAX: usize = 4096;
-/// How far datagrams from one sender may overtake one another.
-const COUNTERS_REMEMBERED: usize = 16;
-/// Datagrams kept in case the peer wants a new ticket on them.
-const REPEATABLE_MAX: usize = 2;
 const RECEIVES_PER_TURN_MAX: usize = 256;
 const QUEUED_MAX: usize = 65_536;
 /// Waking up costs more than answering does, so a stream of datagrams is taken in batches.
 const GATHERING_TIME: Duration = Duration::from_millis(2);
-
-type Salt = [u8; 16];
-type Ticket = [u8; 8];
-
-#[derive(Serialize, Deserialize)]
-struct Header {
-    dialect: Dialect,
-    from: SocketAddr,
-    kind: Kind,
-}
-
-#[derive(Serialize, Deserialize)]
-enum Kind {
-    /// The payload follows.
-    Message {
-        ticket: Ticket,
-        boot: Boot,
-    },
-    Offer {
-        ticket: Ticket,
-        refused: (Salt, u64),
-    },
-}
 
 pub(crate) struct Datagrams {
     local: Arc<Local>,
@@ -82,14 +48,18 @@ impl Datagrams {
         mut socket: UdpSocket,
         registry: &Registry,
     ) -> io::Result<Datagrams> {
-        let sessions = Mutex::new(Sessions::new(&local));
+        let sessions = Mutex::new(Sessions::new(local.address, local.boot, &local.keys()));
         registry.register(&mut socket, Source::Datagrams.into(), Interest::READABLE)?;
         let waker = Waker::new(registry, Source::Waker.into())?;
         Ok(Datagrams { local, socket, sessions, outbox: Mutex::default(), waker, is_awake: true.into() })
     }
 
     pub(crate) fn keys_changed(&self) {
-        *lock(&self.sessions) = Sessions::new(&self.local);
+        lock(&self.sessions).set_keys(&self.local.keys());
+    }
+
+    pub(crate) fn raise_level(&self, level: Level) {
+        lock(&self.sessions).raise_level(level);
     }
 
     pub(crate) fn dropped(&self) -> u64 {
@@ -163,145 +133,37 @@ impl Datagrams {
     }
 }
 
-enum Opened {
-    Message { from: SocketAddr, payload: Vec<u8>, first_of: Option<Boot> },
-    Reply { to: SocketAddr, datagrams: Vec<Vec<u8>> },
-}
-
 struct Sessions {
-    address: SocketAddr,
-    boot: Boot,
-    accepted: Vec<Key>,
-    salt: Salt,
-    key: LessSafeKey,
-    counter: u64,
-    receivers: BTreeMap<SocketAddr, Receiver>,
-    senders: BTreeMap<Salt, Box<Sender>>,
-}
-
-#[derive(Default)]
-struct Receiver {
-    ticket: Ticket,
-    /// Our counter when we took the ticket. Offers in answer to anything earlier are old news.
-    since: u64,
-    /// Payloads, by the counter that they were sent with.
-    recent: VecDeque<(u64, Vec<u8>)>,
-}
-
-struct Sender {
-    key: LessSafeKey,
-    ticket: Ticket,
-    /// The highest counters taken, ascending.
-    seen: Vec<u64>,
-}
-
-fn derive(key: &Key, salt: &Salt) -> LessSafeKey {
-    let secret = hkdf::Salt::new(hkdf::HKDF_SHA256, salt).extract(key);
-    LessSafeKey::new(secret.expand(&[b"larkfs datagram"], &AES_256_GCM).expect("a key is short").into())
+    former: level_7::Sessions,
+    present: level_8::Sessions,
 }
 
 impl Sessions {
-    fn new(local: &Local) -> Sessions {
-        Sessions::with(local.address, local.boot, &local.keys())
+    fn new(address: SocketAddr, boot: Boot, keys: &Keys) -> Sessions {
+        let former = level_7::Sessions::new(address, boot, keys);
+        Sessions { former, present: level_8::Sessions::new(address, boot, keys) }
     }
 
-    fn with(address: SocketAddr, boot: Boot, keys: &crate::Keys) -> Sessions {
-        let salt = keys::random();
-        let (accepted, key) = (keys.accepted().to_vec(), derive(keys.spoken(), &salt));
-        Sessions {
-            address,
-            boot,
-            accepted,
-            salt,
-            key,
-            counter: 0,
-            receivers: BTreeMap::new(),
-            senders: BTreeMap::new(),
+    fn set_keys(&mut self, keys: &Keys) {
+        self.former.set_keys(keys);
+        self.present.set_keys(keys);
+    }
+
+    fn raise_level(&mut self, level: Level) {
+        if level >= Level(8) {
+            self.former.retire();
         }
-    }
-
-    fn seal(&mut self, kind: Kind, payload: &[u8]) -> Vec<u8> {
-        self.counter += 1;
-        let dialect = Dialect::at(Level::OLDEST_SPOKEN);
-        let mut sealed = codec::encode(&Header { dialect, from: self.address, kind });
-        sealed.extend_from_slice(payload);
-        self.key
-            .seal_in_place_append_tag(nonce(self.counter), Aad::empty(), &mut sealed)
-            .expect("it is short");
-        [&self.salt[..], &self.counter.to_le_bytes(), &sealed].concat()
     }
 
     fn seal_message(&mut self, to: SocketAddr, payload: Vec<u8>) -> Vec<u8> {
-        if self.receivers.len() >= PEERS_MAX && !self.receivers.contains_key(&to) {
-            self.receivers.pop_first();
+        match self.former.is_retired() {
+            true => self.present.seal_message(to, payload),
+            false => self.former.seal_message(to, payload),
         }
-        let ticket = self.receivers.entry(to).or_default().ticket;
-        let datagram = self.seal(Kind::Message { ticket, boot: self.boot }, &payload);
-        let recent = &mut self.receivers.entry(to).or_default().recent;
-        if recent.len() == REPEATABLE_MAX {
-            recent.pop_front();
-        }
-        recent.push_back((self.counter, payload));
-        datagram
     }
 
     fn open(&mut self, datagram: &[u8]) -> Option<Opened> {
-        let (salt, rest) = datagram.split_first_chunk()?;
-        let (counter, sealed) = rest.split_first_chunk()?;
-        let counter = u64::from_le_bytes(*counter);
-        let plain = self.unseal(salt, counter, sealed)?;
-        let (Header { dialect, from, kind }, payload) = codec::decode_prefix(&plain).ok()?;
-        dialect.check().ok()?;
-        let sender = self.senders.get_mut(salt)?;
-        match kind {
-            Kind::Message { ticket, boot } if ticket == sender.ticket => {
-                let first_of = sender.seen.is_empty().then_some(boot);
-                sender.is_new(counter).then(|| Opened::Message { from, payload: payload.to_vec(), first_of })
-            }
-            Kind::Message { .. } => {
-                let offer = Kind::Offer { ticket: sender.ticket, refused: (*salt, counter) };
-                Some(Opened::Reply { to: from, datagrams: vec![self.seal(offer, &[])] })
-            }
-            Kind::Offer { ticket, refused: (salt, refused) } => {
-                let receiver =
-                    self.receivers.get_mut(&from).filter(|it| salt == self.salt && refused > it.since)?;
-                (receiver.ticket, receiver.since) = (ticket, self.counter);
-                let unheard =
-                    std::mem::take(&mut receiver.recent).into_iter().filter(|(sent, _)| *sent >= refused);
-                let datagrams = unheard.map(|(_, payload)| self.seal_message(from, payload)).collect();
-                Some(Opened::Reply { to: from, datagrams })
-            }
-        }
-    }
-
-    /// Remembers a new salt only if the datagram proves a key.
-    fn unseal(&mut self, salt: &Salt, counter: u64, sealed: &[u8]) -> Option<Vec<u8>> {
-        let attempt = |key: &LessSafeKey| {
-            let mut plain = sealed.to_vec();
-            let len = key.open_in_place(nonce(counter), Aad::empty(), &mut plain).ok()?.len();
-            plain.truncate(len);
-            Some(plain)
-        };
-        if let Some(sender) = self.senders.get(salt) {
-            return attempt(&sender.key);
-        }
-        let mut candidates = self.accepted.iter().map(|key| derive(key, salt));
-        let (plain, key) = candidates.find_map(|key| Some((attempt(&key)?, key)))?;
-        if self.senders.len() >= PEERS_MAX {
-            // Salts are random, so this forgets one at random.
-            let next = self.senders.range(*salt..).chain(&self.senders).next().map(|(salt, _)| *salt)?;
-            self.senders.remove(&next);
-        }
-        self.senders.insert(*salt, Box::new(Sender { key, ticket: keys::random(), seen: Vec::new() }));
-        Some(plain)
-    }
-}
-
-impl Sender {
-    fn is_new(&mut self, counter: u64) -> bool {
-        let Err(place) = self.seen.binary_search(&counter) else { return false };
-        self.seen.insert(place, counter);
-        self.seen.len() <= COUNTERS_REMEMBERED || self.seen.remove(0) != counter
+        self.present.open(datagram).or_else(|| self.former.open(datagram))
     }
 }
 

@@ -25,10 +25,9 @@ pub(crate) enum Mismatch {
 }
 
 impl Levels {
-    pub(crate) const OURS: Levels = Levels::up_to(Level::NEWEST);
-
-    const fn up_to(newest: Level) -> Levels {
-        Levels([newest.0, newest.0 - Level::OLDEST_SPOKEN.0])
+    /// In a cluster that has reached `floor`, and so has no member that needs less.
+    pub(crate) fn ours(floor: Level) -> Levels {
+        Levels([Level::NEWEST.0, Level::NEWEST.0 - floor.0])
     }
 
     pub(crate) fn check(self, theirs: Levels) -> Result<(), Mismatch> {
@@ -36,7 +35,7 @@ impl Levels {
         if is_shared { Ok(()) } else { Err(Mismatch::Level(theirs.newest())) }
     }
 
-    fn newest(self) -> Level {
+    pub(crate) fn newest(self) -> Level {
         Level(self.0[0])
     }
 
@@ -46,20 +45,22 @@ impl Levels {
 }
 
 impl Dialect {
-    /// Ours, as if `level` were the newest.
-    pub(crate) fn at(level: Level) -> Dialect {
-        Dialect { levels: Levels::up_to(level), fingerprint: level.fingerprints().wire }
+    /// That of a build which speaks nothing else.
+    pub(crate) fn only(level: Level) -> Dialect {
+        Dialect { levels: Levels([level.0, 0]), fingerprint: level.fingerprints().wire }
     }
 
-    /// What a peer is shown. One that we cannot talk to learns our newest level.
-    pub(crate) fn towards(theirs: Levels) -> Dialect {
-        let is_spoken = (Level::OLDEST_SPOKEN..Level::NEWEST).contains(&theirs.newest());
-        Dialect::at(if is_spoken { theirs.newest() } else { Level::NEWEST })
+    /// What a peer is shown. One that we cannot talk to learns our own.
+    pub(crate) fn towards(theirs: Option<Levels>, floor: Level) -> Dialect {
+        match theirs.map(Levels::newest).filter(|level| (floor..Level::NEWEST).contains(level)) {
+            Some(older) => Dialect::only(older),
+            None => Dialect { levels: Levels::ours(floor), ..Dialect::only(Level::NEWEST) },
+        }
     }
 
     /// Whether we can talk to a peer that shows this.
-    pub(crate) fn check(self) -> Result<(), Mismatch> {
-        Levels::OURS.check(self.levels)?;
+    pub(crate) fn check(self, floor: Level) -> Result<(), Mismatch> {
+        Levels::ours(floor).check(self.levels)?;
         // A build speaks the levels before its newest as they were released.
         let shared = self.levels.newest().min(Level::NEWEST);
         let meaning = if self.levels.newest() == shared { self.fingerprint } else { 0 };
@@ -87,13 +88,13 @@ mod tests {
             (build(7, 1, 99), Err(Mismatch::Build)),
             (build(8, 1, 99), Err(Mismatch::Build)),
         ] {
-            assert_eq!(theirs.check(), verdict, "{theirs:?}");
+            assert_eq!(theirs.check(Level(7)), verdict, "{theirs:?}");
         }
     }
 
     #[test]
     fn the_release_before_is_shown_its_own_level_and_fingerprint() {
-        let shown = Dialect::towards(OF_0B44131A.levels);
+        let shown = Dialect::towards(Some(OF_0B44131A.levels), Level(7));
         assert_eq!((shown.levels.newest(), shown.fingerprint), (Level(7), OF_0B44131A.fingerprint));
     }
 }

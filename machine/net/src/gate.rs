@@ -131,7 +131,7 @@ impl Stranger {
                 return Err(test_connection::discard(&self.stream).into());
             }
             let opening = std::mem::take(&mut self.received).try_into().expect("it was read to size");
-            let (answer, outcome) = handshake::answer(&opening, &local.keys(), local.boot);
+            let (answer, outcome) = handshake::answer(&opening, &local.keys(), local.boot, local.floor());
             // A new socket has room for this.
             let sent = self.stream.write_all(&answer);
             self.answered = Some(outcome?);

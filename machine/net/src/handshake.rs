@@ -7,6 +7,9 @@
 //! A stranger's opening is compared and decrypted, never parsed, and fails before any elliptic-curve
 //! work. A recorded opening can be replayed and is answered, so the dialler counts as a member only
 //! from its first sealed record. A refusal is not authenticated, and so only ever informs a person.
+//!
+//! Noise covers neither end's levels, so the key of the records is bound to both. At level 7 it is not, and so a node refuses
+//! that level once its cluster has left it.
 
 use std::io::{self, Read, Write};
 use std::net::{SocketAddr, TcpStream};
@@ -63,16 +66,16 @@ fn preamble(levels: Levels) -> [u8; PREAMBLE_BYTES] {
     preamble
 }
 
-fn after_preamble(message: &[u8]) -> Result<(Levels, &[u8]), HandshakeError> {
+fn after_preamble(message: &[u8], floor: Level) -> Result<(Levels, &[u8]), HandshakeError> {
     let rest = message.strip_prefix(MAGIC).and_then(<[u8]>::split_first_chunk);
     let (&levels, rest) = rest.ok_or(HandshakeError::NotLarkfs)?;
-    Levels::OURS.check(Levels(levels))?;
+    Levels::ours(floor).check(Levels(levels))?;
     Ok((Levels(levels), rest))
 }
 
 /// Why an answer has ended after `received`. Older versions have shorter ones.
 pub(crate) fn cut_short(received: &[u8], error: io::Error) -> HandshakeError {
-    match after_preamble(received) {
+    match after_preamble(received, Level::OLDEST_SPOKEN) {
         Err(refusal @ HandshakeError::WrongVersion(_)) => refusal,
         _ => error.into(),
     }
@@ -87,26 +90,37 @@ fn noise(key: &Key, dialling: bool) -> HandshakeState {
     build().expect("the pattern is one that this build supports")
 }
 
+fn cipher(noise: &mut HandshakeState, opening: Levels, answer: Levels) -> Cipher {
+    let (key, _) = noise.dangerously_get_raw_split();
+    match opening.newest().min(answer.newest()) >= Level(8) {
+        true => Cipher::bound_to(&key, [opening.0, answer.0].as_flattened()),
+        false => Cipher::counting(&key),
+    }
+}
+
 /// A dialler that is waiting for its answer.
-pub(crate) struct Opened(Box<HandshakeState>);
+pub(crate) struct Opened {
+    noise: Box<HandshakeState>,
+    floor: Level,
+}
 
 impl Opened {
-    pub(crate) fn new(key: &Key) -> (Opened, [u8; OPENING_BYTES]) {
+    pub(crate) fn new(key: &Key, floor: Level) -> (Opened, [u8; OPENING_BYTES]) {
         let (mut noise, mut opening) = (noise(key, true), [0; OPENING_BYTES]);
-        opening[..PREAMBLE_BYTES].copy_from_slice(&preamble(Levels::OURS));
+        opening[..PREAMBLE_BYTES].copy_from_slice(&preamble(Levels::ours(floor)));
         noise.write_message(&[], &mut opening[PREAMBLE_BYTES..]).expect("the opening has room");
-        (Opened(Box::new(noise)), opening)
+        (Opened { noise: Box::new(noise), floor }, opening)
     }
 
     pub(crate) fn finish(&mut self, answer: &[u8; ANSWER_BYTES]) -> Result<(Cipher, Boot), HandshakeError> {
-        let (levels, [WELCOME, sealed @ ..]) = after_preamble(answer)? else {
+        let (levels, [WELCOME, sealed @ ..]) = after_preamble(answer, self.floor)? else {
             return Err(HandshakeError::WrongKey);
         };
         let mut introduction = [0; INTRODUCTION_BYTES];
-        self.0.read_message(sealed, &mut introduction).map_err(|_| HandshakeError::WrongKey)?;
+        self.noise.read_message(sealed, &mut introduction).map_err(|_| HandshakeError::WrongKey)?;
         let [boot @ .., a, b, c, d] = introduction;
-        Dialect { levels, fingerprint: u32::from_le_bytes([a, b, c, d]) }.check()?;
-        Ok((Cipher::new(&self.0.dangerously_get_raw_split().0), Boot(boot)))
+        Dialect { levels, fingerprint: u32::from_le_bytes([a, b, c, d]) }.check(self.floor)?;
+        Ok((cipher(&mut self.noise, Levels::ours(self.floor), levels), Boot(boot)))
     }
 }
 
@@ -115,19 +129,20 @@ pub(crate) fn answer(
     opening: &[u8; OPENING_BYTES],
     keys: &Keys,
     boot: Boot,
+    floor: Level,
 ) -> ([u8; ANSWER_BYTES], Result<(Cipher, Key), HandshakeError>) {
     let mut answer = [0; ANSWER_BYTES];
-    let opening = after_preamble(opening);
-    let shown = Dialect::towards(opening.as_ref().map_or(Levels::OURS, |&(theirs, _)| theirs));
+    let opening = after_preamble(opening, floor);
+    let shown = Dialect::towards(opening.as_ref().ok().map(|&(theirs, _)| theirs), floor);
     answer[..PREAMBLE_BYTES].copy_from_slice(&preamble(shown.levels));
     let introduction = [&boot.0[..], &shown.fingerprint.to_le_bytes()].concat();
-    let outcome = opening.and_then(|(_, sealed)| {
+    let outcome = opening.and_then(|(theirs, sealed)| {
         let mut attempts = keys.accepted().iter().filter_map(|key| {
             let mut noise = noise(key, false);
             noise.read_message(sealed, &mut []).ok()?;
             noise.write_message(&introduction, &mut answer[PREAMBLE_BYTES + 1..]).ok()?;
             answer[PREAMBLE_BYTES] = WELCOME;
-            Some((Cipher::new(&noise.dangerously_get_raw_split().0), *key))
+            Some((cipher(&mut noise, theirs, shown.levels), *key))
         });
         attempts.next().ok_or(HandshakeError::WrongKey)
     });
@@ -138,7 +153,7 @@ pub(crate) fn answer(
 pub fn greet(peer: SocketAddr, keys: &Keys, limit: Duration) -> Result<(), HandshakeError> {
     let mut stream = TcpStream::connect_timeout(&peer, limit)?;
     let deadline = Instant::now() + limit;
-    let (mut opened, opening) = Opened::new(keys.spoken());
+    let (mut opened, opening) = Opened::new(keys.spoken(), Level::OLDEST_SPOKEN);
     stream.write_all(&opening)?;
     let mut answer = [0; ANSWER_BYTES];
     // The limit is for the whole answer, or a stranger could hold the caller by sending it byte by byte.
@@ -168,6 +183,35 @@ mod tests {
         });
         assert!(greet(address, &Keys::generate().parse().unwrap(), Duration::from_secs(1)).is_err());
         assert!(stranger.join().unwrap() < ANSWER_BYTES);
+    }
+
+    /// Whether a first record gets through, if the levels of the opening and of the answer are replaced on their way.
+    fn connects(floors: [u8; 2], replaced: [Option<[u8; 2]>; 2]) -> bool {
+        let keys: Keys = Keys::generate().parse().unwrap();
+        let alter = |message: &mut [u8], levels: Option<[u8; 2]>| {
+            levels.inspect(|levels| message[MAGIC.len()..PREAMBLE_BYTES].copy_from_slice(levels));
+        };
+        let (mut opened, mut opening) = Opened::new(keys.spoken(), Level(floors[0]));
+        alter(&mut opening, replaced[0]);
+        let (mut answer, answered) = answer(&opening, &keys, Boot([0; 8]), Level(floors[1]));
+        alter(&mut answer, replaced[1]);
+        let (Ok((mut sealer, _)), Ok((mut opener, _))) = (opened.finish(&answer), answered) else {
+            return false;
+        };
+        let mut record = Vec::new();
+        sealer.seal(&mut record, |out| out.push(1));
+        opener.open(&mut record).is_ok()
+    }
+
+    #[test]
+    fn no_connection_is_made_with_altered_levels_once_either_end_has_reached_level_8() {
+        let alterations = [None, Some([7, 0]), Some([7, 1]), Some([8, 2]), Some([9, 1])];
+        for floors in [[8, 8], [7, 8], [8, 7]] {
+            for replaced in alterations.into_iter().flat_map(|one| alterations.map(|other| [one, other])) {
+                assert_eq!(connects(floors, replaced), replaced == [None; 2], "{floors:?}, {replaced:?}");
+            }
+        }
+        assert!(connects([7, 7], [None; 2]));
     }
 
     #[test]

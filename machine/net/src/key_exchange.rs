@@ -1,4 +1,4 @@
-//! X25519 for the handshake, by `ring`, whose assembly is faster than the Noise library's own code.
+//! X25519 for the handshake and for datagrams, by `ring`, whose assembly is faster than the Noise library's own code.
 //!
 //! `ring` never shows a private key, and lets each be used once. That is all that a pattern without static keys needs.
 
@@ -14,6 +14,26 @@ use snow::types::{Cipher, Dh, Hash, Random};
 use crate::lock;
 
 const KEY_BYTES: usize = 32;
+
+/// A public key.
+pub(crate) type Share = [u8; KEY_BYTES];
+
+/// A private key, for one agreement.
+pub(crate) struct Secret(EphemeralPrivateKey);
+
+impl Secret {
+    pub(crate) fn generate() -> (Secret, Share) {
+        let private = EphemeralPrivateKey::generate(&X25519, &SystemRandom::new());
+        let private = private.expect("the kernel gives random bytes");
+        let public = private.compute_public_key().expect("any 32 bytes are a private key");
+        (Secret(private), public.as_ref().try_into().expect("a public key has that length"))
+    }
+
+    /// `None` if `theirs` is no usable share.
+    pub(crate) fn agree<T>(self, theirs: &[u8], derive: impl FnOnce(&[u8]) -> T) -> Option<T> {
+        agree_ephemeral(self.0, &UnparsedPublicKey::new(&X25519, theirs), derive).ok()
+    }
+}
 
 /// Gives the Noise library its usual primitives, except for the key exchange.
 pub(crate) struct Primitives;
@@ -40,8 +60,8 @@ impl CryptoResolver for Primitives {
 #[derive(Default)]
 struct EphemeralKey {
     /// `None` until it has been generated, and again once it has been used.
-    private: Mutex<Option<EphemeralPrivateKey>>,
-    public: [u8; KEY_BYTES],
+    private: Mutex<Option<Secret>>,
+    public: Share,
 }
 
 impl Dh for EphemeralKey {
@@ -58,9 +78,8 @@ impl Dh for EphemeralKey {
     }
 
     fn generate(&mut self, _: &mut dyn Random) -> Result<(), Error> {
-        let private = EphemeralPrivateKey::generate(&X25519, &SystemRandom::new()).map_err(|_| Error::Rng)?;
-        self.public.copy_from_slice(private.compute_public_key().map_err(|_| Error::Dh)?.as_ref());
-        self.private = Mutex::new(Some(private));
+        let (private, public) = Secret::generate();
+        (self.private, self.public) = (Mutex::new(Some(private)), public);
         Ok(())
     }
 
@@ -70,9 +89,8 @@ impl Dh for EphemeralKey {
 
     fn dh(&self, peers_key: &[u8], out: &mut [u8]) -> Result<(), Error> {
         let private = lock(&self.private).take().ok_or(Error::Dh)?;
-        let peers_key = UnparsedPublicKey::new(&X25519, peers_key.get(..KEY_BYTES).ok_or(Error::Dh)?);
-        agree_ephemeral(private, &peers_key, |secret| out[..KEY_BYTES].copy_from_slice(secret))
-            .map_err(|_| Error::Dh)
+        let peers_key = peers_key.get(..KEY_BYTES).ok_or(Error::Dh)?;
+        private.agree(peers_key, |secret| out[..KEY_BYTES].copy_from_slice(secret)).ok_or(Error::Dh)
     }
 
     fn set(&mut self, _: &[u8]) {

@@ -147,7 +147,7 @@ impl Outbound {
         if let Stage::Dialling { .. } = self.stage {
             // Fails as a write would, but saves making an opening for nobody.
             self.stream.write(&[]).map(drop)?;
-            let (opened, opening) = Opened::new(&self.key);
+            let (opened, opening) = Opened::new(&self.key, local.floor());
             self.stream.write_all(&opening)?;
             self.stage = Stage::Greeting { opened, answer: Vec::new() };
         }

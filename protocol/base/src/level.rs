@@ -93,7 +93,7 @@ impl DiskFormat {
         (Level::UNMARKED..=Level::NEWEST).contains(&self.level()) && self == DiskFormat::of(self.level())
     }
 
-    fn level(self) -> Level {
+    pub fn level(self) -> Level {
         Level(self.0 as u8)
     }
 

@@ -50,6 +50,7 @@ impl Site {
         }
         let address_watch = address::Watch::new(options.listen, address, &landmarks);
         let (network, threads) = port::bind(options.listen, &mut address, &keys, is_member)?;
+        larkfs_upgrade::format_of(&disk).into_iter().for_each(|format| network.raise_level(format.level()));
         let bind_http = |at| match TcpListener::bind(at) {
             Err(error) if is_member && error.kind() == ErrorKind::AddrInUse => {
                 tracing::warn!("something else uses the port of {at}, so this node does without --http");
