@@ -38,3 +38,28 @@ Both builds used to come from one commit and a patch. The script now also builds
 
 The first run of `upgrade-by-stops`, from 0.2.0 to e30fcf6b and without Blender, had no late `ENOTCONN` in 246,616 calls. It failed by one size of 8 EiB, which 0.2.0's own node gave at its very first stop.
 That is W54, so the drill can fail by the release's bug whatever the new program does.
+
+## From 0b44131a, which was not meant as a release
+People ran that commit, so its level, 7, was released as it stood. But it was built as an unreleased level, with fingerprints, and it takes every peer of a higher level to mean the *released* level 7, whose fingerprint is zero. So it would have refused
+every later build, and every disk that one had touched. The older program cannot be changed, so the newer must look like it.
+
+| Option | Verdict |
+|---|---|
+| Stop all nodes for this upgrade | It gives up the promise of the manual, and `larkfs restart` with it. |
+| Show level 7 to everybody until the cluster's level rises | Two builds that mean different things by level 8 would then talk, and raise the level together. |
+| **Show each dialler its own level** | Chosen. Only the answer of a handshake has a fingerprint, and the opening has told the dialler's levels by then. |
+
+A datagram is no answer, so it says level 7 to all [until the level rises](recorded-traffic.md). The data directory has 0b44131a's format until then, and the keeper's memory has its layout for good.
+That last costs a check: after a crash, one unreleased build can now take over the mount of another whose notes differ. `larkfs restart` still refuses that.
+The two fingerprints are constants, since one covers source that the record of a level does not have. The recorded disks have the real one.
+
+Level 6 is no longer spoken, which removed every test of level 7 from the protocols. Its disks still open.
+
+| Five real nodes of 0b44131a: four forward, back and forward, then the fifth | Calls | Blender's frames | Violations |
+|---|---|---|---|
+| From its default mount, by stops | 197,464 | 201 | none |
+| From its trial mount, by `larkfs restart` | 190,647 | 209 | none |
+
+`both-mounts-write` is gone, since the case of N42 does the same. `late_writes.py` became a case of N18 beside the release. Its second form tested the deleted client at level 6.
+
+The checker needs no knowledge of the former default mount for this. The drill notes that a stop ends that mount's descriptors, and otherwise it is held to today's rules.

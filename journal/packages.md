@@ -27,3 +27,28 @@ With the new mount, an upgrade runs [`larkfs restart`](restarts.md). A studio up
 Release 0.1 can hand nothing on, so its node is left running. The new unit restarts a node with `SIGUSR2`, which 0.1 does not catch: it would have died with its unsaved writes. We saw that by reading.
 The script therefore adds a drop-in that keeps the old way of stopping, and that removes itself at the next start.
 The trial also showed that `dpkg` asks about `larkfs.conf`, since every machine has edited it and its comments have changed. The guide gives the option that keeps it.
+
+## The package of the one mount
+Two faults were found by reading, and one of them shown with mocks.
+
+- **It took a running node for release 0.1 (N165),** and so told the operator to stop the whole cluster. It knew 0.1 by a variable in the node's environment, which a later unit set again. No test ran an upgrade from the package before.
+  Whether the node catches `SIGUSR2` would be the exact question, but one that has just started does not yet. So the script now runs `/proc/PID/exe --version`.
+- **In an image it did not enable the service (N175),** because it did nothing without a running systemd. It now makes the link itself, as its removal has always deleted it.
+  An upgrade enables nothing, since it cannot tell such an image from a machine whose service was disabled on purpose.
+
+Every build called itself 0.2.0, so `apt` and `dnf` saw no upgrade. The program is now 0.3.0-dev, which the packages spell `0.3.0~dev`. Only the program's crate has that version, as no other is published.
+Two builds between releases still have the same one, and need `dpkg -i`.
+
+A node with the former default mount needs no special case. It catches `SIGUSR2` and stops cleanly, and it refuses `larkfs restart` with the step to take. Its reserve guard goes on although that unit's file has gone.
+
+**Going back and forward again kept a node down.** The test of that way, which we added only because the manual promises it, failed at once. The older package lacks the keeper's socket unit, which then stays active in systemd
+but no longer listens. The next upgrade found it active, and each start of the node got `ECONNREFUSED`. The installation now restarts that socket.
+
+| Trial, in a development build on Debian 12 | Checks passed |
+|---|---|
+| The `.deb` | 20 of 20 |
+| Samba under CTDB | 8 of 8, and the same 77 of `smbtorture`'s tests as on a local disk |
+| From 0b44131a's package with the default mount, with one machine going back, and one old node killed after the installation | 8 of 8 |
+| From its package with the trial mount, all at once under running programs | 8 of 8 |
+
+The upgrade from 0.1 was not run again, so its new way of being recognised is untested.

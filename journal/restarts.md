@@ -1,7 +1,5 @@
 # Restarting under running programs
 
-All of this needs `--new-mount`. With the default mount, the command refuses, and says what to do instead.
-
 ## The problem
 The keeper let a node's programs outlive it, but only the same build could read their shared memory. So every upgrade broke the open files of its machine, and a farm had to be emptied of jobs for it.
 

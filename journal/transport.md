@@ -29,7 +29,7 @@ on Linux 6.15 and later hold the retransmission timer between 50 ms and 1 s.
 
 Datagrams cannot afford a handshake for each peer at a council member, and cannot use clocks against replay, since
 no promise may depend on them. So the receiver hands each run of a sender a random ticket (`datagram.rs`). First
-contact costs one round trip; a receiver that forgets a sender loses nothing but that.
+contact costs one round trip; a receiver that forgets a sender loses nothing but that. Since level 8 that round trip also [agrees on a key](recorded-traffic.md), which could be afforded after all.
 
 ## Priority without knowing the link's speed
 Options for making saves win the writer's own link:
