@@ -1,4 +1,5 @@
-"""A node that may dump its core aborts, as after a panic. No dump may be written, since it would hold the cluster's key."""
+"""A node that may dump its core aborts, as after a panic. No dump may be written, since it would hold the cluster's
+key."""
 
 import os
 import resource

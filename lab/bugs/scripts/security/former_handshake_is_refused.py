@@ -1,5 +1,5 @@
-"""A cluster has left level 7, whose handshake protects no levels and whose datagrams the key alone opens. Each node must have
-told its network so: it then answers an opening of that level with its own, and not with that one."""
+"""A cluster has left level 7, whose handshake protects no levels and whose datagrams the key alone opens. Each node
+must have told its network so: it then answers an opening of that level with its own, and not with that one."""
 
 import socket
 

@@ -1,5 +1,5 @@
-"""A user of the last release's default mount makes a real `.snapshot`, and then all machines are upgraded. The changelog's
-step must find it and bring the history back, and no user may make another."""
+"""A user of the last release's default mount makes a real `.snapshot`, and then all machines are upgraded. The
+changelog's step must find it and bring the history back, and no user may make another."""
 
 from pathlib import Path
 

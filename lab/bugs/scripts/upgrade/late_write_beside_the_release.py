@@ -1,5 +1,5 @@
-"""A new node is paused with an unsaved write, while a node of the last release keeps the cluster at its level. Another
-machine saves the file anew, and the old node is upgraded. The write must not land on that save."""
+"""A new node is paused with an unsaved write, while a node of the last release keeps the cluster at its level.
+Another machine saves the file anew, and the old node is upgraded. The write must not land on that save."""
 
 import signal
 import time

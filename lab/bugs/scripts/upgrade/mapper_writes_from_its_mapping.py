@@ -1,6 +1,6 @@
-"""Twelve programs on four machines write, map, lock and read one file, with no fault. One, on the first machine, stores to
-its mapping and gives a part of that to `pwrite`. No program may die or get an error, and the file must have the last
-bytes of each. The argument has a letter for each machine, as `Mixed` says."""
+"""Twelve programs on four machines write, map, lock and read one file, with no fault. One, on the first machine,
+stores to its mapping and gives a part of that to `pwrite`. No program may die or get an error, and the file must have
+the last bytes of each. The argument has a letter for each machine, as `Mixed` says."""
 
 import sys
 from pathlib import Path
