@@ -91,6 +91,7 @@ Read these first.
 - [strays.md](strays.md): Linux changes pages by its own size before it sends a cached write. That gave foreign bytes and zeroes at an old end, and once saved zeroes.
 - [cached-or-direct.md](cached-or-direct.md): A handle that can read is cached, and one that cannot is direct, if a trial of the kernel allows. What that costs a follower's writer.
 - [order-of-writes.md](order-of-writes.md): Readers saw a write and then the old bytes. An unanswered write is now laid over fills, and a direct one drops its pages first.
+- [limits-of-writes.md](limits-of-writes.md): Flags that io_uring hides, positions, holes, unpinned memory and waiting writes: why each is a limit, and what is safest.
 - [old-sizes.md](old-sizes.md): A write that aims at an end which is no longer true is placed by its system call, or refused. Two cures for an append's position in a lapse were worse than the bug.
 - [waiting-writes.md](waiting-writes.md): Writes beyond their user's share of memory wait on a local disk. The node is a third as large, and refuses none.
 - [databases-and-lost-locks.md](databases-and-lost-locks.md): A lock that was lost on one file hung LMDB on another. A database's shared memory now relies on its own lock alone.

@@ -1630,3 +1630,8 @@ An independent record of 128,951 calls under 88 faults showed no silent loss. It
 | `a_read_shows_one_version` in `steps.rs` | Its mark is now `limit`, under the same changed rule. | Unjudged |
 | `a_file_is_busy_while_it_is_written_...` in `fs/tests` | The client no longer says whether a file is busy. The same steps now look at whether the reader has been refused its token. | Unjudged |
 | `two_ring_reads_in_a_batch.py`, both forms | From `race` to `fixed`. | Unjudged |
+
+## Limits of the write path
+| Test | Change | Verdict |
+|---|---|---|
+| The open cases of L8, W3, W18, S8 and B17 | Their mark is now `limit`. Their scripts are the same. [limits-of-writes.md](limits-of-writes.md) has the arguments. | Unjudged |

@@ -13,6 +13,9 @@ This lists the timers of `protocol/vfs` and `protocol/fs` by what follows when t
 | `df`, for the first sum of the disks, 5 s (`until_space_is_known`) | The call fails ([K26](bugs/K26-df-shows-an-empty-cluster.md)). |
 | A stop, for the keeper's sweep, 5 s | The lease is not given back ([sweep-times.md](sweep-times.md)). |
 | For the rest of a cached append, 250 ms to 4 s (`finish_append`) | It waits 10 s, and then the call returns a short count ([N155](bugs/N155-a-stall-tears-an-append.md), `steps.rs`). |
+| For the caller of a hole that has raised the size, 250 ms (`await_growth_by_hole`) | A `stat` or a `read` goes on waiting. The limit was for an `lseek`, which has the inode's lock, and now does not wait at all (`holes.rs` in `lab/kernel`). |
+| For the size to rise before a lengthening is answered, 2 s (`lengthen_first`) | It goes on waiting, unless a drop may be waiting for a dirty page and so for this answer. For that case, the size first rises over other machines' saves while the call can still fail, and it gives `EINTR` after 2 s. No test forces that failure, and the test of a lengthening across a lapse passes without that step too. |
+| For the drop of the last page in `truncate`, 250 ms | It goes on waiting (`holes.rs`). A page that may be dirty gets 20 ms, as before: it cannot go until the answer, and Linux then clears it in a pipe as on a local disk ([W25](../docs/limits.md)). |
 
 ## Still going on with the work undone
 In each, whoever is waited for may be waiting for this very answer, or for ever. Failing the call would give programs errors with no fault.
@@ -28,9 +31,7 @@ In each, whoever is waited for may be waiting for this very answer, or for ever.
 | `await_holders` and `Padding::evict`, a second together | A stalled reader gets padding for contents. |
 | `make_way`, 250 ms | Dirty pages show old bytes after another machine's `munmap` or truncation. |
 | `with_witnesses`, 250 ms | Direct input into a dropped page goes unnoticed, as in L13. |
-| `await_growth_by_hole`, 250 ms, and the looks of `lengthen_first` | A caller clears a new hole late, as in L33. |
 | `lower_before_append`, `lower_amid_write` and `regain_token` | A fill is refused, as in W10. |
-| The sweep of the last page in `truncate`, 250 ms | Bytes in a pipe are cleared, as in W25. |
 
 ## Harmless
 | Wait | Why |

@@ -103,6 +103,9 @@ impl Kernel for Linux {
 
     fn drop_pages(&self, vnode: Vnode, bytes: Range<u64>) -> Finished {
         self.run(ErrandId::OTHER, async move |thread| {
+            if !thread.linux.drop_delay.get().is_zero() {
+                thread.linux.host.sleep(thread.linux.drop_delay.get()).await;
+            }
             if let Some(inode) = thread.linux.inode(vnode) {
                 thread.linux.expire(vnode);
                 thread.drop_pages(&inode, bytes).await;

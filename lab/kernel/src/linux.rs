@@ -54,6 +54,7 @@ pub struct Linux {
     pub(crate) hurry_began: Signal,
     pub(crate) stops: Rc<Stops>,
     pub(crate) keeps_positions: Cell<bool>,
+    pub(crate) drop_delay: Cell<Duration>,
     node: Cell<NodeState>,
     /// How many of the node's processes have died.
     pub(crate) deaths: Cell<u64>,
@@ -93,6 +94,7 @@ impl Linux {
             hurry_began: Signal::default(),
             stops: Rc::default(),
             keeps_positions: Cell::new(false),
+            drop_delay: Cell::default(),
             node: Cell::new(NodeState::Dead),
             deaths: Cell::new(0),
             node_changed: Signal::default(),
@@ -126,6 +128,11 @@ impl Linux {
     /// Whether it is one of the builds in which io_uring leaves a direct handle's position as it is.
     pub fn keep_positions(&self, keeps: bool) {
         self.keeps_positions.set(keeps);
+    }
+
+    /// Keeps each errand that is to drop pages from its core for so long.
+    pub fn delay_drops(&self, delay: Duration) {
+        self.drop_delay.set(delay);
     }
 
     /// As a clean stop does.

@@ -94,6 +94,9 @@ pub fn keeper() -> io::Result<()> {
             begin_lapse(&connection, &mut sweep);
         }
         let is_lapsed = shared.deadline().is_none();
+        if is_lapsed {
+            shared.hurried.end_loan();
+        }
         let can_collect = is_lapsed && stand_in.act(&mut sweep);
         let is_swept = bar.update() & sweep.advance(&shared.slots);
         if is_swept {

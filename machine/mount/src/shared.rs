@@ -20,6 +20,7 @@ use zerocopy::IntoBytes;
 pub use self::layout::Layout;
 pub(crate) use self::notes::NoteTable;
 pub(crate) use self::slots::{Holder, Slot, Slots};
+use crate::linux::Hurried;
 
 const LAPSED: u64 = 0;
 pub(crate) const NEVER: Instant = Instant(u64::MAX);
@@ -61,8 +62,9 @@ pub(crate) struct Shared {
     pub held_calls: AtomicU32,
     /// Nonzero if an operator has asked for a new keeper, until that has started.
     pub wants_new_keeper: AtomicU32,
+    pub hurried: Hurried,
     /// For fields that a later release can add without a new [`Layout`].
-    spare: [AtomicU64; 32],
+    spare: [AtomicU64; 31],
     pub slots: Slots,
     pub notes: NoteTable,
 }

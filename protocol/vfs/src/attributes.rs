@@ -44,7 +44,7 @@ impl Vfs {
         if fh.is_some() && self.await_swept_write(origin, vnode).await {
             attr = self.present_attr(vnode).await?;
         }
-        self.await_growth_by_hole(vnode).await;
+        self.await_growth_by_hole(origin, vnode, fh).await;
         fh.and_then(|_| self.pages.of(vnode)).inspect(|pages| pages.padding.note_reader(origin.thread));
         if attr.kind == Kind::Directory {
             if !self.client.is_exact(&attr) {

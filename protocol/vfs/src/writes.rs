@@ -326,6 +326,7 @@ impl Vfs {
                 return Ok::<_, Error>(unchanged);
             }
             let _in_line = pages.writing.pauses.idle();
+            self.reach_saves_first(&pages, set.size.unwrap_or(0)).await?;
             Ok::<_, Error>(match fh {
                 Some(fh) => {
                     self.client.setattr_through(self.handle_for_change(&pages, fh).await?, set).await?
@@ -356,8 +357,9 @@ impl Vfs {
         let padded = pages.padding.start().filter(|&start| start > attr.size).map(|start| start..u64::MAX);
         for bytes in padded.into_iter().chain([last]) {
             if pages.may_have(&bytes) && !bytes.is_empty() {
-                let patience = if pages.may_have_stores() { STUCK_AFTER } else { PATIENCE };
-                let _or_it_is_dirty = self.host.timeout(patience, self.detach(pages.sweep(bytes))).await;
+                // A dirty page cannot go before the answer. It is cleared where it is, as on a local disk.
+                let mut swept = pin!(self.detach(pages.sweep(bytes)));
+                while self.host.timeout(STUCK_AFTER, &mut swept).await.is_err() && !pages.may_have_stores() {}
             }
         }
         Ok(attr)

@@ -2,10 +2,12 @@
 
 There is no fault and no delay. Exits 1 if a store is missing after its `msync`, or if a call that makes a hole fails.
 """
+import errno
 from kernel_cases import *
+from ring import Ring
 
 RECORD, SIZE, SECONDS = 5 * PAGE + 1234, 8 * MIB, 3
-PUNCH_HOLE, ZERO_RANGE, MADV_REMOVE = 3, 16, 9
+PUNCH_HOLE, ZERO_RANGE, MADV_REMOVE, RING_ALLOCATE = 3, 16, 9, 17
 MARKS = (20, RECORD // 2, RECORD - 20)
 MADE, IS_OVER, HAS_FAILED, SYNCED, STORED = 0, 1, 2, 3, 6
 
@@ -80,4 +82,13 @@ def by_madvise(cluster, a, b, c):
     return judge(a, b, remove, 6 * PAGE)
 
 
-main([by_a_punch, amid_signals, by_zeroing, by_zeroing_past_the_end, in_new_files, by_madvise])
+def by_a_ring(cluster, a, b, c):
+    """The node cannot see when such a call has ended. It must refuse it, and the program then makes the plain one."""
+    def punch(file, start, length):
+        result = ring.submit(struct.pack("BBHiQQiI32x", RING_ALLOCATE, 0, 0, file, start, length, PUNCH_HOLE, 0))
+        return allocate(PUNCH_HOLE)(file, start, length) if result == -errno.EOPNOTSUPP else -1
+    ring = Ring()
+    return judge(a, b, punch)
+
+
+main([by_a_ring, by_a_punch, amid_signals, by_zeroing, by_zeroing_past_the_end, in_new_files, by_madvise])

@@ -5,6 +5,7 @@ mod caching;
 mod cluster;
 mod ends;
 mod handles;
+mod holes;
 mod loads;
 mod names;
 mod order;

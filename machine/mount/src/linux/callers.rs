@@ -1,9 +1,9 @@
 //! What a request does not say about the thread that made it, and the machine's settings that bear on its rights.
 
+use std::fs;
 use std::ops::Range;
 use std::sync::{Mutex, PoisonError};
 use std::time::Duration;
-use std::{fs, thread};
 
 use larkfs_host::Host;
 use larkfs_vfs::{Caller, Capability, MappedIds, Origin, Protections, SystemCall};
@@ -19,7 +19,6 @@ const CAPABILITIES: [(CapabilitySet, Capability); 5] = [
 /// Every signal that can be blocked. The C library lets no program block them all, and io_uring does so for its threads.
 const RING_WORKERS_SIGNAL_MASK: u64 = !(1 << (libc::SIGKILL - 1) | 1 << (libc::SIGSTOP - 1));
 const FALLING_ASLEEP_TIME: Duration = Duration::from_micros(50);
-const REAL_TIME_LOAN: Duration = Duration::from_micros(200);
 
 #[cfg(target_arch = "x86_64")]
 const RENAMES: &[libc::c_long] = &[libc::SYS_rename, libc::SYS_renameat, libc::SYS_renameat2];
@@ -195,26 +194,6 @@ pub async fn system_call(host: Host, thread: u32) -> SystemCall {
 pub fn lock_loans() -> impl Drop {
     static ONE_AT_A_TIME: Mutex<()> = Mutex::new(());
     ONE_AT_A_TIME.lock().unwrap_or_else(PoisonError::into_inner)
-}
-
-#[expect(unsafe_code)]
-pub fn hurry(thread: u32) {
-    let (_turn, thread) = (lock_loans(), thread.cast_signed());
-    // SAFETY: this call has no pointer.
-    let own = unsafe { libc::sched_getscheduler(thread) };
-    // SAFETY: this one only reads its parameter.
-    let set = |thread, policy, sched_priority| unsafe {
-        libc::sched_setscheduler(thread, policy, &libc::sched_param { sched_priority }) == 0
-    };
-    let is_ordinary =
-        matches!(own & !libc::SCHED_RESET_ON_FORK, libc::SCHED_OTHER | libc::SCHED_BATCH | libc::SCHED_IDLE);
-    // The thread may take this very core, and must not keep its loan from ending.
-    if thread != 0 && is_ordinary && set(0, libc::SCHED_FIFO, 2) {
-        set(thread, libc::SCHED_FIFO | libc::SCHED_RESET_ON_FORK, 1);
-        thread::sleep(REAL_TIME_LOAN);
-        set(thread, own, 0);
-        set(0, libc::SCHED_OTHER, 0);
-    }
 }
 
 /// A machine that does not say is taken to be the strictest.

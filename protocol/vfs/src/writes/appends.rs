@@ -4,8 +4,12 @@
 //! kernel aims an append at its own size, so a write that aims elsewhere is none. The flags matter only if it aims at a size
 //! that another machine has just made false, and only then is its system call looked at. That shows no flags for AIO and
 //! io_uring, so such a request is refused if they would make a difference.
+//!
+//! `O_APPEND` is believed until its handle has been seen to write in place. Nearly all such writes are appends, and those of a
+//! shared log would otherwise be refused whenever another machine's had overtaken them.
 
 use std::cell::{Cell, RefCell};
+use std::collections::BTreeSet;
 use std::ops::{Range, RangeInclusive};
 use std::pin::pin;
 use std::rc::Rc;
@@ -34,6 +38,8 @@ pub(crate) struct FormerEnds {
     next_piece: Cell<Option<(u64, u32)>>,
     /// [`Lapses::count`](crate::lapses::Lapses::count) when no call was going by an old size.
     pub checked_at_lapse: Cell<u64>,
+    /// The handles that have written in place although they have `O_APPEND`.
+    overriding: RefCell<BTreeSet<Handle>>,
     is_locked: Cell<bool>,
     changed: Signal,
 }
@@ -47,6 +53,10 @@ impl FormerEnds {
             self.is_locked.set(false);
             self.sizes.borrow_mut().retain(|it| Rc::strong_count(it) > 1);
         })
+    }
+
+    pub fn forget(&self, handle: Handle) {
+        self.overriding.borrow_mut().remove(&handle);
     }
 
     pub fn lowest(&self) -> Option<u64> {
@@ -75,7 +85,9 @@ impl Vfs {
         let (former, offset) = (&pages.writing.former_ends, aim.start);
         let may_append = self.may_append(origin, pages, offset).await;
         former.next_piece.take();
+        let is_in_doubt = former.overriding.borrow().contains(&handle);
         let is_clear = match has_o_append {
+            true if is_in_doubt => may_append && self.is_end(pages, handle, offset).await?,
             true => self.kernel_sizes(pages.vnode()) == (offset..=offset),
             false => !may_append || self.is_end(pages, handle, offset).await?,
         };
@@ -83,7 +95,7 @@ impl Vfs {
         let appends = match call {
             SystemCall::Write { appends, .. } => appends.unwrap_or(has_o_append),
             // io_uring may write on a thread's way out of any call.
-            _ if has_o_append => may_append,
+            _ if has_o_append && !(is_in_doubt && may_append) => may_append,
             _ if !Box::pin(self.could_have_come_first(pages, handle, aim)).await => {
                 pages.writing.contest.renew(self.host.now());
                 Box::pin(self.settle_unasked(pages.vnode())).await;
@@ -99,6 +111,7 @@ impl Vfs {
         if may_append && pages.writing.contest.is_on(self.host.now()) {
             pages.writing.contest.renew(self.host.now());
         }
+        former.overriding.borrow_mut().extend((has_o_append && !appends).then_some(handle));
         former.next_piece.set(appends.then_some((aim.end, origin.thread)));
         Ok(if appends { Place::End } else { Place::At(offset) })
     }

@@ -3,6 +3,8 @@
 //! After the answer, the caller **clears** its range. It zeroes its parts of the two pages at the ends, and then removes the
 //! pages between them until it finds none. Nothing keeps faults out meanwhile, and a store to such a page is lost. So no
 //! page shows the hole before the caller has finished. A fill that it waits for gets the bytes that the hole has replaced.
+//!
+//! That takes a look at the caller's system call. One that cannot be seen is refused if the file may be mapped for writing.
 
 use std::cell::{Cell, RefCell};
 use std::ops::Range;
@@ -21,7 +23,7 @@ use super::revocation;
 use crate::error::{Error, Result};
 use crate::ids::{ErrandId, Fh, Vnode};
 use crate::kernel::{Finished, SystemCall};
-use crate::pages::{FilePages, PAGE_BYTES, STUCK_AFTER, overlap};
+use crate::pages::{FilePages, PAGE_BYTES, STUCK_AFTER, WHOLE_FILE, overlap};
 use crate::rights::keeps_set_ids;
 use crate::settling::PATIENCE;
 use crate::types::Origin;
@@ -30,7 +32,7 @@ use crate::vfs::Vfs;
 /// Most readers have come to need a page by then.
 const ROUND_TIME: Duration = Duration::from_millis(4);
 
-/// After two seconds, a sweep is taken to be waiting for some other dirty page.
+/// After two seconds, a drop is taken to be waiting for a dirty page, and the truncation that holds that back fails.
 const LENGTHENING_LOOKS_MAX: u32 = 100;
 
 /// The mode of a `FALLOCATE`.
@@ -127,6 +129,33 @@ impl Vfs {
         Ok(())
     }
 
+    /// Before a truncation to `size`. If that cannot [lengthen first](Vfs::lengthen_first), its caller clears the pages from the
+    /// kernel's end on. So no other machine's save may lie there.
+    pub(super) async fn reach_saves_first(&self, pages: &FilePages, size: u64) -> Result<()> {
+        let (vnode, mut looks) = (pages.vnode(), 0);
+        let mut raised = pin!(self.raise_in_safe_hands(pages, size));
+        while pages.may_have_stores()
+            && self.may_lack_others_saves(pages)
+            && self.host.timeout(STUCK_AFTER, &mut raised).await.is_err()
+        {
+            looks = if self.may_await_truncation(pages) { looks + 1 } else { 0 };
+            // An old page that is still there has none of those saves.
+            if looks > 0 && self.kernel.has_page(vnode, *self.kernel_sizes(vnode).start()).await {
+                break;
+            } else if looks > LENGTHENING_LOOKS_MAX {
+                return Err(Error::Interrupted);
+            }
+        }
+        Ok(())
+    }
+
+    /// No dirty page can go before a truncation has been answered, and no size rises past a drop that is waiting for one.
+    fn may_await_truncation(&self, pages: &FilePages) -> bool {
+        pages.writing.stores.are_held_back()
+            && pages.may_have_stores()
+            && (pages.is_being_swept() || self.settling.is_cutting(pages.vnode()))
+    }
+
     /// A caller that raises the kernel's size clears the pages from the old end on. By then they can have stores, or another
     /// machine's save. So the size is raised before the answer, and the caller finds nothing to do.
     pub(super) async fn lengthen_first(&self, pages: &Rc<FilePages>, attr: &Attr) {
@@ -143,20 +172,8 @@ impl Vfs {
             }
             self.raise_in_safe_hands(pages, attr.size).await
         });
-        // No dirty page can go before a truncation has been answered, so its caller is left to clear that.
-        let may_be_dirty = async || {
-            stores.are_held_back()
-                && pages.may_have_stores()
-                && pages.is_being_swept()
-                && (!self.may_lack_others_saves(pages) || self.kernel.has_page(vnode, old_end).await)
-        };
-        for _ in 0..LENGTHENING_LOOKS_MAX {
-            if self.host.timeout(STUCK_AFTER, &mut raised).await.is_ok() || may_be_dirty().await {
-                return;
-            }
-        }
-        if !stores.are_held_back() || !pages.may_have_stores() {
-            raised.await
+        while self.host.timeout(STUCK_AFTER, &mut raised).await.is_err() && !self.may_await_truncation(pages)
+        {
         }
     }
 
@@ -168,7 +185,14 @@ impl Vfs {
         how: Allocate,
     ) -> Result<Rc<Hole>> {
         let (vnode, first_page) = (pages.vnode(), bytes.start - bytes.start % PAGE_BYTES);
-        let size = self.client.peek(vnode.ino()).await?.size;
+        let (call, size) = (self.kernel.system_call(caller).await, self.client.peek(vnode.ino()).await?.size);
+        // A node without privilege may see no call at all, and its operator has taken that risk.
+        if !matches!(call, SystemCall::Allocate { .. })
+            && pages.writing.stores.has_mapper()
+            && self.kernel.abilities().opens_by_handle
+        {
+            return Err(Error::Unsupported);
+        }
         // Another machine has just cut the file. The kernel takes no lower size during this call, so no fill of the last page
         // can be answered, and the caller would wait for that page. Only a read ahead can be refused without harm.
         let end = size.max(bytes.end);
@@ -187,7 +211,6 @@ impl Vfs {
             .filter(|_| pages.writing.stores.has_mapper() && *self.kernel_sizes(vnode).end() <= size)
             .map(|it| self.kernel.load_page(vnode, it - it % PAGE_BYTES));
         let _or_they_are_filled_later = self.host.timeout(PATIENCE, join_all(loads)).await;
-        let call = self.kernel.system_call(caller).await;
         let replaced = self.client.pin_pages(vnode.ino(), first_page..bytes.end).await?;
         let (grows, (is_answered, round)) = (how.grow && bytes.end > size, Default::default());
         let hole = Rc::new(Hole { caller, call, bytes: bytes.clone(), replaced, grows, is_answered, round });
@@ -263,13 +286,23 @@ impl Vfs {
         Ok(runs.filter_map(|(is_same, run)| is_same.then_some(run)).collect())
     }
 
-    /// A size that a hole has raised would show that hole.
-    pub(crate) async fn await_growth_by_hole(&self, vnode: Vnode) {
+    /// A size that a hole has raised would show that hole. Only a `stat` and a `read` wait: they go by that size, and cannot have
+    /// the inode's lock. Whoever has it has come after the hole's caller.
+    pub(crate) async fn await_growth_by_hole(&self, origin: Origin, vnode: Vnode, fh: Option<Fh>) {
         if let Some(pages) = self.pages.of(vnode)
-            && let Some(hole) = pages.writing.clearing.hole_in(&(0..u64::MAX)).filter(|hole| hole.grows)
+            && let Some(hole) = pages.writing.clearing.hole_in(&WHOLE_FILE).filter(|hole| hole.grows)
+            && let call = self.kernel.system_call(origin).await
+            && (call == SystemCall::Stat || fh.is_some() && !call.may_be_seek())
         {
-            let _or_this_caller_has_the_lock =
-                self.host.timeout(PATIENCE, pages.writing.clearing.end_of(&hole)).await;
+            pages.writing.clearing.end_of(&hole).await;
+        }
+    }
+
+    /// For an `open` that may be mapped for writing. A hole whose caller cannot be seen cannot be hidden.
+    pub(crate) async fn await_unseen_hole(&self, pages: &FilePages) {
+        let is_unseen = |hole: &Rc<Hole>| !matches!(hole.call, SystemCall::Allocate { .. });
+        if let Some(hole) = pages.writing.clearing.hole_in(&WHOLE_FILE).filter(is_unseen) {
+            pages.writing.clearing.end_of(&hole).await;
         }
     }
 }

@@ -16,7 +16,6 @@ use larkfs_base::{Bytes, Rope};
 use larkfs_host::Signal;
 
 use crate::ids::Vnode;
-use crate::kernel::SystemCall;
 use crate::pages::{FilePages, overlap};
 use crate::types::Origin;
 use crate::vfs::Vfs;
@@ -110,8 +109,7 @@ impl Vfs {
         if is_complete() || !self.may_have_cached_writer(&pages) {
             return false;
         }
-        // An `lseek` has the lock itself.
-        if !matches!(self.kernel.system_call(origin).await, SystemCall::Seek | SystemCall::UNSEEN) {
+        if !self.kernel.system_call(origin).await.may_be_seek() {
             select(self.pass_lock(vnode), pin!(order.changed.wait_until(is_complete))).await;
         }
         true
