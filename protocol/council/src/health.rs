@@ -3,7 +3,7 @@
 use std::collections::{BTreeMap, BTreeSet};
 use std::net::SocketAddr;
 
-use larkfs_base::NodeId;
+use larkfs_base::{NodeId, ShardId};
 use larkfs_map::{ClusterMap, Readability, Space, Standing, Verification};
 use serde::{Deserialize, Serialize};
 
@@ -57,6 +57,7 @@ pub struct Progress {
     /// Between nodes that are up. The lower id comes first.
     bad_paths: BTreeSet<(NodeId, NodeId)>,
     shards_without_room: u32,
+    spoilt_shards: Vec<ShardId>,
     /// Of all nodes: what users may fill, and what is used by anything but garbage.
     usable_bytes: u64,
     live_bytes: u64,
@@ -97,6 +98,7 @@ impl Progress {
             nodes_lagging: BTreeSet::new(),
             bad_paths: BTreeSet::new(),
             shards_without_room: 0,
+            spoilt_shards: Vec::new(),
             usable_bytes: 0,
             live_bytes: 0,
             nodes_squeezed: Vec::new(),
@@ -122,6 +124,7 @@ impl Progress {
             progress.nodes_lagging.extend(report.lagging_replica.map(|(_, node)| node));
             let far_end = report.bad_path.filter(|&peer| map.is_up(peer));
             progress.bad_paths.extend(far_end.map(|peer| (peer.min(*node), peer.max(*node))));
+            progress.spoilt_shards.extend(report.spoilt_shard);
             progress.nodes_without_room.extend(report.repair_lacks_room.then_some(node));
             progress.shards_without_room =
                 progress.shards_without_room.saturating_add(report.shards_without_room);
@@ -243,6 +246,11 @@ impl Health {
         if let shards @ 1.. = progress.shards_without_room {
             let advice = "delete small files, or raise the capacity of the fullest nodes";
             health.raise(Verdict::Full, format!("{shards} shards have no room for more metadata: {advice}"));
+        }
+        for shard in progress.spoilt_shards.iter().take(NODES_NAMED_MAX) {
+            let concern =
+                "has a record that makes no sense, as if bad memory had spoilt it: calls that need it fail";
+            health.raise(Verdict::Unavailable, format!("{shard} {concern}"));
         }
         if !progress.are_shards_settled || !progress.are_managers_in_place {
             health.raise(Verdict::Settling, "manager duties are moving");

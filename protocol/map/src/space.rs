@@ -1,5 +1,6 @@
 //! Soft state that rides on lease renewals. It is always a little old.
 
+use larkfs_base::codec::Since;
 use larkfs_base::{NodeId, ShardId};
 use serde::{Deserialize, Serialize};
 
@@ -36,6 +37,9 @@ pub struct Report {
     pub bad_path: Option<NodeId>,
     /// Set if it has set aside a copy of a shard in whose place the cluster has a placeholder.
     pub has_missing_shard: bool,
+    /// A shard that it manages, and in which it has met a record that makes no sense.
+    #[serde(with = "Since::<8>")]
+    pub spoilt_shard: Option<ShardId>,
 }
 
 /// How far a store's writes have got, by the numbers of its batches. A store that opens with fewer batches than it
