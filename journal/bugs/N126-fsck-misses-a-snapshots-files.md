@@ -13,4 +13,7 @@ A loss that has been accepted is left out. Otherwise the last step of the recove
 
 **Cost.** One more call for every 32 unreadable segments, and none on a sound cluster.
 
-**Not covered.** The files are counted, not named, and `accept-loss` lists only present files. Reduced redundancy of what only snapshots have shows in status alone. So does its loss, until the cluster has reached level 7.
+**Later.** Reduced segments are traced into snapshots too, and `fsck` then exits with 1 (the case `reduced`). `accept-loss` says "no file needs those disks" only if nothing at all points to an unreadable segment.
+It cannot go by the count of files in snapshots, as was first planned, because that leaves out what has just been accepted. The list of live segments has those, and needs no new call.
+
+**Not covered.** The files in snapshots are counted, not named.

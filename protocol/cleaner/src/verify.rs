@@ -165,10 +165,7 @@ impl Cleaner {
 
     fn finding(&self, census: &Census, segment: Segment) -> Finding {
         let map = self.0.view.map();
-        let slots = Fragment::all_of(segment).filter_map(|fragment| slot_of(&map, fragment));
-        // Machines may be off for a night or a weekend. Reads do not wait that long, but the data is not lost.
-        let has_absent_holder = slots.flat_map(|slot| slot.holders()).any(|node| map.is_away(node));
-        let is_lost = census.shows_lost(segment) && !has_absent_holder;
+        let is_lost = census.shows_lost(segment) && !self.may_be_on_absent_node(segment);
         let kind = if is_lost { LossKind::Lost } else { LossKind::Unavailable };
         if census.shows_readable(segment) {
             Finding::Readable

@@ -9,7 +9,7 @@ use std::rc::Rc;
 
 use futures::future::join_all;
 use larkfs_base::codec::Since;
-use larkfs_base::{Ino, Level, Segment, SegmentId, ShardId, Span};
+use larkfs_base::{Ino, Segment, SegmentId, ShardId, Span};
 use larkfs_host::rpc::{Method, Request, Service};
 use larkfs_manager::Manager;
 use larkfs_map::Catalog;
@@ -39,6 +39,12 @@ pub struct Harmed {
     /// Files of which a snapshot has an earlier version that cannot be read, unless that loss has been accepted.
     #[serde(default, with = "Since::<7>")]
     pub unreadable_in_snapshots: BTreeSet<Ino>,
+    /// Files of which a snapshot has an earlier version with reduced redundancy.
+    #[serde(default, with = "Since::<8>")]
+    pub reduced_in_snapshots: BTreeSet<Ino>,
+    /// Whether anything at all points to a segment that cannot be read, even one whose loss has been accepted.
+    #[serde(default, with = "Since::<8>")]
+    pub has_unreadable_segments: bool,
 }
 
 /// The reply has a page of live segments, each with whether the shard has it on record as lost.
@@ -67,7 +73,7 @@ impl Request for TraceSegments {
     type Reply = Result<Result<BTreeSet<Ino>, Refusal>, Redirect>;
 }
 
-/// The reply has the files that point to any of these only in snapshots. Accepted losses are left out. Since level 7.
+/// The reply has the files that point to any of these only in snapshots. Accepted losses are left out.
 #[derive(Serialize, Deserialize)]
 struct TraceIntoSnapshots(TraceSegments);
 
@@ -81,6 +87,8 @@ impl Harmed {
         self.unreadable.extend(step.unreadable);
         self.unreadable_in_snapshots.extend(step.unreadable_in_snapshots);
         self.reduced.extend(step.reduced);
+        self.reduced_in_snapshots.extend(step.reduced_in_snapshots);
+        self.has_unreadable_segments |= step.has_unreadable_segments;
         self.shards_silent += step.shards_silent;
         self.next.extend(step.next);
     }
@@ -116,14 +124,13 @@ impl Operator {
             Vec::from_iter(conditions.iter().filter(|&(_, &it)| chosen(it)).map(|(&segment, _)| segment))
         };
         let unreadable = those(|it| it > Condition::ReducedRedundancy);
-        let may_ask_of_snapshots = self.view.map().allows(Level(7));
+        let reduced = those(|it| it == Condition::ReducedRedundancy);
         Ok(Harmed {
             unreadable: self.trace(shard, &unreadable, identity).await?,
-            unreadable_in_snapshots: match may_ask_of_snapshots {
-                true => self.trace(shard, &unreadable, TraceIntoSnapshots).await?,
-                false => BTreeSet::new(),
-            },
-            reduced: self.trace(shard, &those(|it| it == Condition::ReducedRedundancy), identity).await?,
+            unreadable_in_snapshots: self.trace(shard, &unreadable, TraceIntoSnapshots).await?,
+            reduced: self.trace(shard, &reduced, identity).await?,
+            reduced_in_snapshots: self.trace(shard, &reduced, TraceIntoSnapshots).await?,
+            has_unreadable_segments: !unreadable.is_empty(),
             shards_silent: 0,
             next: Vec::from_iter(next),
         })

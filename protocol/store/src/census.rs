@@ -2,7 +2,8 @@
 //!
 //! That the owners of its slots lack it proves nothing. A slot counts as filled though its heir could not rebuild some
 //! segment. The node that had the slot may come back with the fragment. So all nodes that are up are asked, and those
-//! that are down are waited for if they have, or once had, a slot in the group.
+//! that are down are waited for if they have, or once had, a slot in the group. That has no time limit: only an operator
+//! can tell a machine that has burnt from one that is switched off.
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
@@ -16,8 +17,6 @@ use crate::{Depth, Holdings, Holds, slot_of};
 
 const CALLS_AT_ONCE_MAX: usize = 16;
 const CALL_TIME_MAX: Duration = Duration::from_secs(10);
-/// Machines that died long ago stay in the map, and must not turn every real loss into an endless wait.
-const ABSENCE_AWAITED_MAX: Duration = Duration::from_secs(3600);
 
 /// What the stores that were asked have of some segments.
 #[derive(Default)]
@@ -26,7 +25,7 @@ pub struct Census {
     copies: BTreeMap<Fragment, (NodeId, BTreeSet<u32>)>,
     /// The segments about which every node that is up has answered, by the same map as this node's.
     counted: BTreeSet<Segment>,
-    /// The segments of which a node that went down lately may still bring more.
+    /// The segments of which a node that is down may still bring more.
     awaited: BTreeSet<Segment>,
 }
 
@@ -131,21 +130,17 @@ pub async fn ask_holders(view: &View, segments: &[Segment]) -> Census {
 /// This costs a call to each member.
 pub async fn census(view: &View, segments: &[Segment], depth: Depth) -> Census {
     let map = view.map();
-    let is_awaited = |node| map.is_up(node) || map.is_away(node) && view.absence(node) < ABSENCE_AWAITED_MAX;
     // So many silent owners are reason enough, and all who wait for them would be asking.
     let is_worth_asking = |segment: &Segment| {
         let owners = map.group(segment.group).into_iter().flat_map(|group| group.nodes());
-        owners.filter(|&node| is_awaited(node) && !view.is_responsive(node)).count() <= PARITY_FRAGMENTS
+        owners.filter(|&node| map.is_expected(node) && !view.is_responsive(node)).count() <= PARITY_FRAGMENTS
     };
     let segments: Vec<Segment> = segments.iter().copied().filter(is_worth_asking).collect();
     if segments.is_empty() {
         return Census::default();
     }
-    let (up, down): (Vec<NodeId>, Vec<NodeId>) = map.members.keys().partition(|&&node| map.is_up(node));
-    let absentees: Vec<NodeId> = down.into_iter().filter(|&node| is_awaited(node)).collect();
-    let may_come_back = |segment: &Segment| {
-        absentees.iter().any(|&node| map.group(segment.group).is_none_or(|group| group.may_depend_on(node)))
-    };
+    let up = Vec::from_iter(map.members.keys().copied().filter(|&node| map.is_up(node)));
+    let may_come_back = |segment: &Segment| map.may_depend_on_absent_node(segment.group);
     let mut census =
         Census { awaited: segments.iter().copied().filter(may_come_back).collect(), ..Census::default() };
 

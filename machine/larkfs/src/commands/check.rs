@@ -33,8 +33,13 @@ pub struct Report {
     pub unnamed: u64,
     /// Files with an earlier version that cannot be read, and whose loss has not been accepted.
     unreadable_in_snapshots: u64,
+    /// Files with an earlier version that has reduced redundancy.
+    reduced_in_snapshots: u64,
     /// Shards that could not be asked for such files.
     pub shards_silent: u64,
+    /// See [`Harmed::has_unreadable_segments`].
+    #[serde(skip)]
+    pub has_unreadable_segments: bool,
     /// Set if a directory could not be listed. It stands for all that is below it.
     #[serde(skip)]
     is_partial: bool,
@@ -62,7 +67,7 @@ pub fn run(via: &Via) -> Result<Exit> {
     let report = check_all(via)?;
     via.print(&report, describe)?;
     let unreadable = report.unreadable + report.unnamed + report.unreadable_in_snapshots;
-    Ok(match (unreadable + report.shards_silent, report.reduced_redundancy) {
+    Ok(match (unreadable + report.shards_silent, report.reduced_redundancy + report.reduced_in_snapshots) {
         (0, 0) => Exit::Ok,
         (0, _) => Exit::Warning,
         _ => Exit::Critical,
@@ -92,6 +97,8 @@ fn walk_until_all_are_met(
             (report.unnamed, report.shards_silent) = (unreadable.len() as u64, harmed.shards_silent);
             report.reduced_redundancy += reduced.len() as u64;
             report.unreadable_in_snapshots = harmed.unreadable_in_snapshots.len() as u64;
+            report.reduced_in_snapshots = harmed.reduced_in_snapshots.len() as u64;
+            report.has_unreadable_segments = harmed.has_unreadable_segments;
             break;
         }
         let was_missed =
@@ -194,12 +201,15 @@ fn describe(report: &Report) -> String {
                 counted(report.shards_silent, "shard")
             )
         }
-        (0, 0) if report.unreadable_in_snapshots == 0 => "all safe".into(),
+        (0, 0) if report.unreadable_in_snapshots + report.reduced_in_snapshots == 0 => "all safe".into(),
         (unreadable, reduced) => format!("{unreadable} cannot be read, {reduced} have reduced redundancy"),
     };
-    let of_snapshots = match report.unreadable_in_snapshots {
-        0 => String::new(),
-        count => format!("; in snapshots, {} cannot be read", counted(count, "file")),
+    let of_snapshots = match (report.unreadable_in_snapshots, report.reduced_in_snapshots) {
+        (0, 0) => String::new(),
+        (unreadable, reduced) => format!(
+            "; in snapshots, {} cannot be read, {reduced} have reduced redundancy",
+            counted(unreadable, "file")
+        ),
     };
     format!(
         "{}checked {}, {}: {verdict}{of_snapshots}",

@@ -42,6 +42,8 @@ struct Report {
     /// Set if any file is listed as `unavailable`, or the command has not seen the end of all copying back.
     /// In the second case, a run with `--yes` lists no file as `lost`.
     files_may_come_back: bool,
+    /// Set if no file is listed, but what cannot be read is in a snapshot, or in a deleted file that is still open.
+    only_history_is_harmed: bool,
     /// The files whose names have been mended since the nodes started.
     mended: Mendings,
     /// Why the list of files could not be made.
@@ -63,6 +65,7 @@ struct Naming {
     files: Vec<Finding>,
     unnamed: u64,
     is_final: bool,
+    has_unreadable_segments: bool,
 }
 
 impl Naming {
@@ -114,6 +117,7 @@ pub fn run(via: &Via, gone: &[String], is_confirmed: bool) -> Result<Exit> {
         nodes: nodes.iter().map(|node| format!("{} ({})", node.name, node.id)).collect(),
         error: naming.as_ref().err().map(|error| format!("{error:#}")),
         files_may_come_back: may_come_back(&naming),
+        only_history_is_harmed: is_only_history_harmed(&naming),
         files_unnamed: unnamed(&naming),
         files: naming.map(|it| it.files).unwrap_or_default(),
         mended: via.ask(Request::Mendings).unwrap_or_default(),
@@ -139,6 +143,7 @@ fn refound(via: &Via, refounding: Refounding, accepted: bool) -> Result<Exit> {
         council: Some(refounding),
         error: naming.as_ref().err().map(|error| format!("{error:#}")),
         files_may_come_back: may_come_back(&naming),
+        only_history_is_harmed: is_only_history_harmed(&naming),
         files_unnamed: unnamed(&naming),
         files: naming.map(|it| it.files).unwrap_or_default(),
         mended: via.ask(Request::Mendings).unwrap_or_default(),
@@ -151,6 +156,10 @@ fn refound(via: &Via, refounding: Refounding, accepted: bool) -> Result<Exit> {
 
 fn unnamed(naming: &Result<Naming>) -> u64 {
     naming.as_ref().map_or(0, |it| it.unnamed)
+}
+
+fn is_only_history_harmed(naming: &Result<Naming>) -> bool {
+    naming.as_ref().is_ok_and(|it| it.has_unreadable_segments && it.files.is_empty() && it.unnamed == 0)
 }
 
 fn may_come_back(naming: &Result<Naming>) -> bool {
@@ -193,7 +202,12 @@ fn unreadable_files(via: &Via) -> Result<Naming> {
     let mut checked =
         explained(via, "checking every file", || check_all(via)).context("cannot name the files")?;
     checked.findings.retain(|finding| finding.condition > Condition::ReducedRedundancy);
-    Ok(Naming { files: checked.findings, unnamed: checked.unnamed, is_final: checked.shards_silent == 0 })
+    Ok(Naming {
+        files: checked.findings,
+        unnamed: checked.unnamed,
+        is_final: checked.shards_silent == 0,
+        has_unreadable_segments: checked.has_unreadable_segments,
+    })
 }
 
 /// The files are named after the last acceptance that found anything, so no loss is accepted without being named.
@@ -286,6 +300,10 @@ fn describe(report: &Report) -> String {
             format!("{} cannot be read\n", counted(report.files.len() as u64 + report.files_unnamed, "name"))
         }
     };
+    if report.only_history_is_harmed {
+        text +=
+            "but some data cannot be read that only snapshots have, or deleted files that are still open\n";
+    }
     if report.accepted && report.files.iter().any(|file| file.condition == Condition::Dangling) {
         text += "the dangling names led nowhere, and have been removed\n";
     }
@@ -318,6 +336,9 @@ fn describe(report: &Report) -> String {
         }
         (true, false) if report.files_unnamed > 0 => {
             "the loss so far is accepted, but not all of its files have been named. Delete nothing yet, and run this again"
+        }
+        (true, false) if report.only_history_is_harmed => {
+            "the loss is accepted. No present file needs those disks, but some earlier versions cannot be restored"
         }
         (true, false) if report.files.is_empty() => "no file needs those disks",
         (true, false) if report.files_may_come_back => {
@@ -353,6 +374,7 @@ mod tests {
                 council: None,
                 nodes: Vec::new(),
                 files_may_come_back: false,
+                only_history_is_harmed: false,
                 files_unnamed: 0,
                 files: Vec::new(),
                 mended: Mendings::default(),
@@ -372,13 +394,14 @@ mod tests {
             let file =
                 Finding { path: "/scene".into(), ino: larkfs_base::Ino(2), condition: Condition::Lost };
             let naming =
-                Ok(Naming { files: vec![file], unnamed: 0, is_final: true }
+                Ok(Naming { files: vec![file], unnamed: 0, is_final: true, has_unreadable_segments: true }
                     .after_acceptance(round.is_final()));
             describe(&Report {
                 accepted: true,
                 council: None,
                 nodes: Vec::new(),
                 files_may_come_back: may_come_back(&naming),
+                only_history_is_harmed: is_only_history_harmed(&naming),
                 files_unnamed: unnamed(&naming),
                 files: naming.map(|it| it.files).unwrap_or_default(),
                 mended: Mendings::default(),
@@ -405,12 +428,14 @@ mod tests {
         let printed = |conditions: &[Condition]| {
             let file = |&condition| Finding { path: "/scene".into(), ino: larkfs_base::Ino(2), condition };
             let files = conditions.iter().map(file).collect();
-            let naming = Ok(Naming { files, unnamed: 0, is_final: true }.after_acceptance(true));
+            let naming = Ok(Naming { files, unnamed: 0, is_final: true, has_unreadable_segments: true }
+                .after_acceptance(true));
             describe(&Report {
                 accepted: true,
                 council: None,
                 nodes: Vec::new(),
                 files_may_come_back: may_come_back(&naming),
+                only_history_is_harmed: is_only_history_harmed(&naming),
                 files_unnamed: 0,
                 files: naming.map(|it| it.files).unwrap_or_default(),
                 mended: Mendings::default(),
