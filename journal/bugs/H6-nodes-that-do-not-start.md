@@ -23,7 +23,7 @@ A reserve file was rejected. No size is enough for every checkpoint, it is spent
 
 **Tests.** `a_node_whose_disk_something_else_has_filled_starts_again`, `a_cluster_whose_disks_are_all_filled_by_something_else_outlives_power_cuts`, `a_store_that_starts_on_a_full_disk_keeps_every_write` and `operations/filled_disk.py`.
 
-**Not covered.** A file system that copies on write, such as btrfs, may refuse even an overwrite. A directory that is old or damaged needs room for new metadata. Both starts fail with the disk's error, and systemd tries again.
+**Not covered.** A file system that copies on write, such as btrfs, may refuse even an overwrite ([N170](N170-a-full-btrfs-disk-keeps-a-node-down.md)). A directory that is old or damaged needs room for new metadata. Both starts fail with the disk's error, and systemd tries again.
 
 ## A bad sector in the identity
 **Cause.** Both copies of the record lay in one block, and were fetched by one read.

@@ -22,6 +22,12 @@ pub struct DiskFaults {
     pub prefix: &'static str,
 }
 
+#[derive(Debug, Clone, Copy, PartialEq)]
+pub enum Damage {
+    Flipped,
+    Unreadable,
+}
+
 /// A copy of a disk, as if taken just after a power cut that lost nothing.
 #[derive(Clone, Default)]
 pub struct DiskImage {
@@ -60,6 +66,8 @@ struct State {
     faults: DiskFaults,
     /// Files' names, each with the offset of a sector that cannot be read until it is written whole.
     bad_sectors: Vec<(String, u64)>,
+    /// Files' names, each with the offset of a byte that is sound only in the page cache, until its page is written.
+    hidden_damage: Vec<(String, u64, Damage)>,
     changes_until_power_loss: Option<u32>,
     random: fastrand::Rng,
 }
@@ -93,6 +101,12 @@ impl State {
         self.names.values().map(|inode| lock(inode).used_bytes()).sum()
     }
 
+    /// The kernel writes whole pages.
+    fn forget_hidden_damage(&mut self, file: &str, start: u64, end: u64) {
+        let pages = start - start % SECTOR_BYTES..end.next_multiple_of(SECTOR_BYTES);
+        self.hidden_damage.retain(|(name, at, _)| name != file || !pages.contains(at));
+    }
+
     fn roll(&mut self, name: &str, chance: fn(&DiskFaults) -> f64) -> io::Result<()> {
         let chance = chance(&self.faults);
         if chance > 0.0 && name.starts_with(self.faults.prefix) && self.random.f64() < chance {
@@ -114,6 +128,7 @@ impl SimulatedDisk {
             capacity_bytes: CAPACITY_BYTES,
             faults: DiskFaults::default(),
             bad_sectors: Vec::new(),
+            hidden_damage: Vec::new(),
             changes_until_power_loss: None,
             random: fastrand::Rng::with_seed(seed),
         };
@@ -167,6 +182,15 @@ impl SimulatedDisk {
     /// Makes the sector at `offset` of a file unreadable, until it is written whole or the file is removed.
     pub fn spoil_sector(&self, name: &str, offset: u64) {
         lock(&self.state).bad_sectors.push((name.to_owned(), offset - offset % SECTOR_BYTES));
+    }
+
+    /// Damages a byte on the device, while the page cache keeps a sound copy.
+    pub fn damage_beneath_cache(&self, name: &str, offset: u64, damage: Damage) {
+        lock(&self.state).hidden_damage.push((name.to_owned(), offset, damage));
+    }
+
+    pub fn has_damage_beneath_cache(&self) -> bool {
+        !lock(&self.state).hidden_damage.is_empty()
     }
 
     /// Zero if there is no such file.
@@ -267,7 +291,8 @@ impl Disk for Mounted {
         if !state.names.contains_key(name) {
             state.change_names(vec![(name.to_owned(), Some(Arc::default()))]);
         }
-        Ok(Arc::new(Opened { disk: self.clone(), name: name.to_owned(), inode: state.names[name].clone() }))
+        let inode = state.names[name].clone();
+        Ok(Arc::new(Opened { disk: self.clone(), name: name.to_owned(), inode, is_past_cache: false }))
     }
 
     fn list(&self) -> io::Result<Vec<String>> {
@@ -316,10 +341,12 @@ impl Disk for Mounted {
     }
 }
 
+#[derive(Clone)]
 struct Opened {
     disk: Mounted,
     name: String,
     inode: Shared<Inode>,
+    is_past_cache: bool,
 }
 
 impl File for Opened {
@@ -354,7 +381,18 @@ impl File for Opened {
             return Err(ErrorKind::UnexpectedEof.into());
         }
         inode.read(offset, buffer);
+        for (name, at, damage) in state.hidden_damage.iter().filter(|_| self.is_past_cache) {
+            match damage {
+                _ if *name != self.name || !(offset..end).contains(at) => {}
+                Damage::Flipped => buffer[(at - offset) as usize] ^= 1,
+                Damage::Unreadable => return Err(io::Error::other("simulated bad sector")),
+            }
+        }
         Ok(())
+    }
+
+    fn past_cache(self: Arc<Self>) -> Arc<dyn File> {
+        Arc::new(Opened { is_past_cache: true, ..Opened::clone(&self) })
     }
 
     fn is_in_memory(&self, _: u64) -> bool {
@@ -377,11 +415,14 @@ impl File for Opened {
         state
             .bad_sectors
             .retain(|(name, at)| *name != self.name || *at < start || offset < at + SECTOR_BYTES);
+        state.forget_hidden_damage(&self.name, start, offset);
         Ok(())
     }
 
     fn punch_hole(&self, offset: u64, len: u64) -> io::Result<()> {
-        self.disk.to_change()?.roll(&self.name, |faults| faults.write_errors)?;
+        let mut state = self.disk.to_change()?;
+        state.roll(&self.name, |faults| faults.write_errors)?;
+        state.forget_hidden_damage(&self.name, offset, offset + len);
         lock(&self.inode).punch_hole(offset..offset + len);
         Ok(())
     }

@@ -32,7 +32,7 @@ mod system;
 mod world;
 
 pub use computer::{Computer, Outcome};
-pub use disk::{DiskFaults, DiskImage, SimulatedDisk};
+pub use disk::{Damage, DiskFaults, DiskImage, SimulatedDisk};
 pub use mangle::mangle;
 pub use network::Weather;
 pub use process::TURN_MAX;

@@ -84,6 +84,8 @@ pub trait File: Send + Sync {
     fn read_at(&self, offset: u64, buffer: &mut [u8]) -> io::Result<()>;
     /// Whether the byte at `offset` seems to be in the kernel's page cache. It is only a hint.
     fn is_in_memory(&self, offset: u64) -> bool;
+    /// The same file, but its reads go to the device. They neither use the page cache nor change what is in it.
+    fn past_cache(self: Arc<Self>) -> Arc<dyn File>;
     /// Writes all of `pieces` end to end, or fails.
     fn write_at(&self, offset: u64, pieces: &[&[u8]]) -> io::Result<()>;
     /// Gives a range's space back. It then reads as zeros.

@@ -41,8 +41,7 @@ impl Repair {
                 for fragment in fragments {
                     position = Some((fragment.segment.group, fragment.segment.id));
                     store.pay_for_upkeep(fragment.bytes()).await;
-                    // The store itself reports damage for mending.
-                    let _ = store.read(fragment, 0..fragment.blocks()).await;
+                    store.scrub(fragment).await;
                     host.meters().add("repair_scrubbed_bytes", fragment.bytes() as u64);
                     let share = (fragment.bytes() as f64 / store.stored_bytes().max(1) as f64).min(1.0);
                     host.sleep(period.mul_f64(share).min(PAUSE_MAX)).await;

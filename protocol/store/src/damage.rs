@@ -8,7 +8,7 @@ use std::collections::BTreeSet;
 
 use larkfs_stripe::Fragment;
 
-use crate::{Depth, Holdings, Holds, ReadError, SUSPECTS_MAX, Store};
+use crate::{Depth, Holdings, Holds, ReadError, Route, SUSPECTS_MAX, Store};
 
 /// The fragments that have failed a read since the store was opened, and have been neither read whole nor replaced since.
 #[derive(Default)]
@@ -59,7 +59,7 @@ impl Store {
     async fn bad_blocks(&self, fragment: Fragment) -> Vec<u32> {
         let (mut bad, mut runs) = (Vec::new(), Vec::from_iter(Some(0..fragment.blocks())));
         while let Some(run) = runs.pop() {
-            match self.read_quietly(fragment, run.clone()).await {
+            match self.read_quietly(fragment, run.clone(), Route::ThroughCache).await {
                 Ok(_) => {}
                 Err(ReadError::Damaged) if run.len() > 1 => {
                     let middle = run.start.midpoint(run.end);

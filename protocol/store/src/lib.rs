@@ -92,6 +92,13 @@ struct Shared {
     read_failed: Signal,
 }
 
+/// The page cache may have a sound copy of what has rotted on the device.
+#[derive(Clone, Copy, PartialEq)]
+enum Route {
+    ThroughCache,
+    PastCache,
+}
+
 type Subscriber = Box<dyn Fn(Fragment)>;
 
 impl Store {
@@ -145,7 +152,21 @@ impl Store {
         fragment: Fragment,
         blocks: Range<u32>,
     ) -> Result<(Blocks, Origin), ReadError> {
-        let read = self.read_quietly(fragment, blocks).await;
+        self.read_noting_damage(fragment, blocks, Route::ThroughCache).await
+    }
+
+    /// Reads and checks all of a fragment on the device, and notes any damage for mending.
+    pub async fn scrub(&self, fragment: Fragment) {
+        let _is_noted = self.read_noting_damage(fragment, 0..fragment.blocks(), Route::PastCache).await;
+    }
+
+    async fn read_noting_damage(
+        &self,
+        fragment: Fragment,
+        blocks: Range<u32>,
+        route: Route,
+    ) -> Result<(Blocks, Origin), ReadError> {
+        let read = self.read_quietly(fragment, blocks, route).await;
         if matches!(read, Err(ReadError::Damaged)) {
             self.0.view.host().meters().add("store_damaged_reads", 1);
             if self.0.damage.note(fragment) {
@@ -155,9 +176,9 @@ impl Store {
         read
     }
 
-    /// Whether all of the fragment is here and passes its checksums.
+    /// Whether all of the fragment is on the device, and passes its checksums there.
     pub async fn is_sound(&self, fragment: Fragment) -> bool {
-        let read = self.read_quietly(fragment, 0..fragment.blocks()).await;
+        let read = self.read_quietly(fragment, 0..fragment.blocks(), Route::PastCache).await;
         match read {
             Err(ReadError::Damaged) => _ = self.0.damage.note(fragment),
             _ => self.0.damage.forget(fragment),
@@ -169,6 +190,7 @@ impl Store {
         &self,
         fragment: Fragment,
         blocks: Range<u32>,
+        route: Route,
     ) -> Result<(Blocks, Origin), ReadError> {
         loop {
             let place = self.0.index.borrow().place(fragment).ok_or(ReadError::Absent)?;
@@ -177,8 +199,10 @@ impl Store {
             }
             let (host, file, range) = (self.0.view.host(), self.0.file.clone(), blocks.clone());
             let read = move || {
-                let is_in_memory =
-                    file.is_in_memory(place.offset + u64::from(range.start) * BLOCK_BYTES as u64);
+                let file = if route == Route::PastCache { file.past_cache() } else { file };
+                // Even to ask would start the kernel's read-ahead.
+                let is_in_memory = route == Route::ThroughCache
+                    && file.is_in_memory(place.offset + u64::from(range.start) * BLOCK_BYTES as u64);
                 let origin = if is_in_memory { Origin::PageCache } else { Origin::Device };
                 (format::read_blocks(&*file, place.offset, fragment, range), origin)
             };

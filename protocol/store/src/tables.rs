@@ -59,7 +59,7 @@ impl Store {
 
     /// Returns the first cell of each damaged sector.
     async fn damaged_sectors(&self, zone: u32) -> Vec<u32> {
-        let (host, file) = (self.0.view.host(), self.0.file.clone());
+        let (host, file) = (self.0.view.host(), self.0.file.clone().past_cache());
         let first_cells =
             (zone * CELLS_PER_ZONE..(zone + 1) * CELLS_PER_ZONE).step_by(CELLS_PER_SECTOR as usize);
         let read =

@@ -5,8 +5,10 @@ use std::path::Path;
 use std::time::{Duration, Instant};
 
 use anyhow::{Context, Result, anyhow, ensure};
+use larkfs_host::disk::FRAGMENTS;
 use larkfs_mount::{MountError, table};
 use larkfs_node::Role;
+use larkfs_runtime::is_copied_on_write;
 use larkfs_runtime::{DataDirectory, DirectoryError};
 
 use super::{Findings, Grade};
@@ -78,6 +80,14 @@ fn check_disk(options: &NodeOptions, findings: &mut Findings) -> Result<()> {
             format!("{facts}. It {why}: move --data, or use --role cache"),
         ),
         None => findings.add(Grade::Ok, "disk", facts),
+    }
+    if std::fs::File::open(options.data.join(FRAGMENTS))
+        .and_then(|it| is_copied_on_write(&it))
+        .unwrap_or(false)
+    {
+        let text = "btrfs copies this node's files on write, so it may not start once the disk is full. To end that, \
+                    drain the node, and start it with an empty directory";
+        findings.add(Grade::Warning, "disk", text);
     }
     let (capacity_bytes, held_bytes) = (options.capacity_on(total_bytes), held_bytes(&options.data)?);
     if options.role == Role::Store && capacity_bytes > held_bytes + free_bytes {

@@ -95,6 +95,39 @@ pub fn read_or_report_damage(file: &dyn File, offset: u64, buffer: &mut [u8]) ->
     })
 }
 
+fn read_pages(file: &dyn File, offset: u64, out: &mut [u8]) -> io::Result<()> {
+    for stretch in stretches(offset, out.len())? {
+        let pages = &mut out[stretch.within];
+        let mut stored = vec![0; pages.len() / PAGE_BYTES as usize * 4];
+        read_or_report_damage(file, stretch.at, pages)?;
+        read_or_report_damage(file, stretch.checksums_at, &mut stored)?;
+        if stored != checksums(pages) {
+            return Err(damage("a page of the database fails its checksum"));
+        }
+    }
+    Ok(())
+}
+
+/// Returns redb's header, and the file's least length.
+fn read_header(file: &dyn File) -> io::Result<([u8; HEADER_BYTES], u64)> {
+    let mut sector = [0; SECTOR_BYTES];
+    read_or_report_damage(file, place(0), &mut sector)?;
+    let (checked, sum) = sector.split_at(CHECKED_BYTES);
+    if checksum(checked).to_le_bytes() != sum && sector.iter().any(|&byte| byte != 0) {
+        return Err(damage("the database's header fails its checksum"));
+    }
+    let least_size = u64::from_le_bytes(std::array::from_fn(|at| checked[HEADER_BYTES + at]));
+    Ok((std::array::from_fn(|at| checked[at]), least_size))
+}
+
+/// Has the page cache give the device its own copy of some bytes. Nothing else may write them meanwhile.
+pub fn write_anew(file: &dyn File, offset: u64, len: usize) -> io::Result<()> {
+    let mut bytes = vec![0; len];
+    file.read_at(offset, &mut bytes)?;
+    tracing::warn!(offset, len, "metadata is damaged on the disk, and is being written anew from memory");
+    file.write_at(offset, &[&bytes])
+}
+
 impl Pages {
     /// Fails if the file is shorter than it was left.
     pub fn open(file: Arc<dyn File>) -> io::Result<Pages> {
@@ -102,7 +135,7 @@ impl Pages {
         let pages =
             Pages(Arc::new(Shared { file, closed: false.into(), size: size.into(), durable_size, known }));
         if size >= place(0) + SECTOR_BYTES as u64 {
-            let (_, least_size) = pages.read_header()?;
+            let (_, least_size) = read_header(pages.file()?)?;
             if size < least_size {
                 return Err(damage("the database has been truncated"));
             }
@@ -120,17 +153,33 @@ impl Pages {
         self.0.closed.store(true, Ordering::Relaxed);
     }
 
-    /// Reads again, past redb's cache, the known pages in the `group`th sixty-four of them. Returns
-    /// false if there is no such group.
+    /// Reads again, from the device, the known pages in the `group`th sixty-four of them. Returns false if there is no such
+    /// group. Those that are sound only in the page cache are written anew.
     pub fn verify(&self, group: usize) -> io::Result<bool> {
-        let known = self.known();
-        let Some(&bits) = known.get(group) else { return Ok(false) };
-        if group == 0 {
-            self.read_header()?;
+        let Some(bits) = self.known().get(group).copied() else { return Ok(false) };
+        let pages = |bits: u64| {
+            Vec::from_iter((0..64).filter(|bit| bits >> bit & 1 == 1).map(|bit| group as u64 * 64 + bit))
+        };
+        let (cache, device) = (self.file()?, self.0.file.clone().past_cache());
+        let is_sound = |run: &[u64]| {
+            read_pages(&*device, run[0] * PAGE_BYTES, &mut vec![0; run.len() * PAGE_BYTES as usize]).is_ok()
+        };
+        let is_header_sound = || group > 0 || read_header(&*device).is_ok();
+        if is_header_sound() && pages(bits).chunk_by(|a, b| a + 1 == *b).all(is_sound) {
+            return Ok(true);
         }
-        let mut page = [0; PAGE_BYTES as usize];
-        for bit in (0..64).filter(|bit| bits >> bit & 1 == 1) {
-            self.read_pages((group as u64 * 64 + bit) * PAGE_BYTES, &mut page)?;
+        // Nobody had to wait for the device so far, and so a page that was being written has looked damaged too.
+        let known = self.known();
+        if !is_header_sound() {
+            read_header(cache)?;
+            write_anew(cache, place(0), SECTOR_BYTES)?;
+        }
+        for page in pages(known.get(group).copied().unwrap_or(0)).into_iter().filter(|&it| !is_sound(&[it])) {
+            read_pages(cache, page * PAGE_BYTES, &mut [0; PAGE_BYTES as usize])?;
+            for stretch in stretches(page * PAGE_BYTES, PAGE_BYTES as usize)? {
+                write_anew(cache, stretch.at, PAGE_BYTES as usize)?;
+                write_anew(cache, stretch.checksums_at, size_of::<u32>())?;
+            }
         }
         Ok(true)
     }
@@ -139,37 +188,12 @@ impl Pages {
         self.0.known.lock().unwrap_or_else(PoisonError::into_inner)
     }
 
-    fn read_pages(&self, offset: u64, out: &mut [u8]) -> io::Result<()> {
-        for stretch in stretches(offset, out.len())? {
-            let pages = &mut out[stretch.within];
-            let mut stored = vec![0; pages.len() / PAGE_BYTES as usize * 4];
-            read_or_report_damage(self.file()?, stretch.at, pages)?;
-            read_or_report_damage(self.file()?, stretch.checksums_at, &mut stored)?;
-            if stored != checksums(pages) {
-                return Err(damage("a page of the database fails its checksum"));
-            }
-        }
-        Ok(())
-    }
-
     fn file(&self) -> io::Result<&dyn File> {
         if self.0.closed.load(Ordering::Relaxed) {
             Err(io::Error::other("closed"))
         } else {
             Ok(&*self.0.file)
         }
-    }
-
-    /// Returns redb's header, and the file's least length.
-    fn read_header(&self) -> io::Result<([u8; HEADER_BYTES], u64)> {
-        let mut sector = [0; SECTOR_BYTES];
-        read_or_report_damage(self.file()?, place(0), &mut sector)?;
-        let (checked, sum) = sector.split_at(CHECKED_BYTES);
-        if checksum(checked).to_le_bytes() != sum && sector.iter().any(|&byte| byte != 0) {
-            return Err(damage("the database's header fails its checksum"));
-        }
-        let least_size = u64::from_le_bytes(std::array::from_fn(|at| checked[HEADER_BYTES + at]));
-        Ok((std::array::from_fn(|at| checked[at]), least_size))
     }
 
     fn write_header(&self, header: &[u8]) -> io::Result<()> {
@@ -198,7 +222,7 @@ impl StorageBackend for Pages {
         let size = (pages + pages.div_ceil(RUN_PAGES)) * PAGE_BYTES;
         // The header must durably allow a shorter file before the file becomes so.
         if self.0.durable_size.fetch_min(size, Ordering::Relaxed) > size {
-            self.write_header(&self.read_header()?.0)?;
+            self.write_header(&read_header(self.file()?)?.0)?;
             self.file()?.sync()?;
         }
         self.file()?.set_size(size)?;
@@ -208,10 +232,10 @@ impl StorageBackend for Pages {
 
     fn read(&self, offset: u64, out: &mut [u8]) -> Result<(), BackendError> {
         if offset == 0 && out.len() <= HEADER_BYTES {
-            out.copy_from_slice(&self.read_header()?.0[..out.len()]);
+            out.copy_from_slice(&read_header(self.file()?)?.0[..out.len()]);
             return Ok(());
         }
-        self.read_pages(offset, out)?;
+        read_pages(self.file()?, offset, out)?;
         // A reader must not wait for a write. A page that is missed here is only not scrubbed while cached.
         if let Ok(mut known) = self.0.known.try_lock() {
             mark(&mut known, offset, out.len());

@@ -12,6 +12,7 @@ use larkfs_host::Lane;
 use larkfs_host::disk::File;
 
 use super::frames::{self, SECTOR_BYTES};
+use super::pages::write_anew;
 use super::{SharedLog, Store};
 
 /// Metadata is small, and a workstation that is switched off every night must still get its turn.
@@ -45,13 +46,13 @@ impl Store {
     async fn scrub_log(&self, file: &Arc<dyn File>) -> io::Result<()> {
         for first in (0..).step_by(SECTORS_PER_STEP as usize) {
             let read = file.clone();
-            let find = move || damaged_sectors(&*read, first, SECTORS_PER_STEP);
+            let find = move || damaged_sectors(&read, first, SECTORS_PER_STEP);
             let Some(damaged) = self.on_log_files(find).await? else { break };
             if !damaged.is_empty() {
                 tracing::warn!(sectors = damaged.len(), "the metadata log was damaged, and is being mended");
                 self.flush().await;
                 let file = file.clone();
-                self.on_log_files(move || blank(&*file, &damaged)).await?;
+                self.on_log_files(move || blank(&file, &damaged)).await?;
             }
             self.host.sleep(STEP_PAUSE).await;
         }
@@ -88,20 +89,24 @@ impl Store {
     }
 }
 
-/// Among `count` from `first` on. `None` past the end of the file.
-fn damaged_sectors(file: &dyn File, first: u64, count: u64) -> io::Result<Option<Vec<u64>>> {
+/// Among `count` from `first` on. `None` past the end of the file. What the device cannot read is mended if it is cached.
+fn damaged_sectors(file: &Arc<dyn File>, first: u64, count: u64) -> io::Result<Option<Vec<u64>>> {
     let count = count.min((file.size()? / SECTOR_BYTES as u64).saturating_sub(first));
     if count == 0 {
         return Ok(None);
     }
     let mut sectors = vec![[0; SECTOR_BYTES]; count as usize];
-    file.read_at(first * SECTOR_BYTES as u64, sectors.as_flattened_mut())?;
+    let (offset, bytes) = (first * SECTOR_BYTES as u64, sectors.as_flattened_mut());
+    if file.clone().past_cache().read_at(offset, bytes).is_err() {
+        write_anew(&**file, offset, bytes.len())?;
+        file.read_at(offset, bytes)?;
+    }
     let damaged = (first..).zip(&sectors).filter(|&(index, sector)| !frames::is_sound(index, sector));
     Ok(Some(damaged.map(|(index, _)| index).collect()))
 }
 
 /// Spares those that a new frame has been written over since.
-fn blank(file: &dyn File, sectors: &[u64]) -> io::Result<()> {
+fn blank(file: &Arc<dyn File>, sectors: &[u64]) -> io::Result<()> {
     for &index in sectors {
         if damaged_sectors(file, index, 1)?.is_some_and(|damaged| !damaged.is_empty()) {
             let sector = if index == 0 { frames::header() } else { [0; SECTOR_BYTES] };

@@ -119,6 +119,10 @@ impl File for Overlay {
         false
     }
 
+    fn past_cache(self: Arc<Self>) -> Arc<dyn File> {
+        self
+    }
+
     fn write_at(&self, offset: u64, pieces: &[&[u8]]) -> io::Result<()> {
         let (mut pages, bytes) = (self.pages(), pieces.concat());
         for (start, at, part) in parts(offset, bytes.len()) {

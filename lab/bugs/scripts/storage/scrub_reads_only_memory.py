@@ -1,0 +1,42 @@
+"""A fragment rots on the device, beneath a page cache that has a sound copy. The scrub must find that. It must also
+leave the cache as it is: it may neither evict a store's pages, nor bring them in."""
+
+import os
+import re
+
+from common import run, say
+from fleet import judge
+
+MARK = b"MARKMARK"
+
+
+def cached_bytes(path):
+    return int(run("fincore", "--bytes", "--noheadings", "--output=RES", path)[1])
+
+
+def case(c):
+    c.boot(range(3))
+    with open(f"{c.mounts[0]}/scene", "wb") as file:
+        file.write(b"".join(MARK + os.urandom(1016) for _ in range(2048))), file.flush(), os.fsync(file.fileno())
+    assert c.wait(lambda: all(c.meters(it).get("repair_scrubbed_bytes_total") for it in range(3)), 60)
+    warm, cold, rotten = (c.disk(it) / "data/fragments" for it in range(3))
+    with open(cold, "rb") as file:
+        os.fsync(file.fileno()), os.posix_fadvise(file.fileno(), 0, 0, os.POSIX_FADV_DONTNEED)
+    warm.read_bytes()
+    before = cached_bytes(warm), cached_bytes(cold)
+    goal = {it: c.meters(it)["repair_scrubbed_bytes_total"] + (4 << 20) for it in (0, 1)}
+    assert c.wait(lambda: all(c.meters(it)["repair_scrubbed_bytes_total"] >= goal[it] for it in goal), 60)
+    after = cached_bytes(warm), cached_bytes(cold)
+    say("cached before two passes:", before, "and after:", after)
+    if after[0] < before[0] / 2 or after[1] > before[0] / 2:
+        return True
+
+    rotten.read_bytes()
+    with open(c.home / "2.img", "r+b", 0) as file:
+        for found in list(re.finditer(MARK, file.read()))[::50]:
+            os.pwrite(file.fileno(), b"X", found.start())
+        os.fsync(file.fileno())
+    return not c.wait(lambda: c.meters(2).get("store_damaged_reads_total"), 60)
+
+
+judge(case, 3, "--capacity", "64MiB", "--scrub-period", "2", volume="96M")
