@@ -15,5 +15,6 @@ The file was restored in place. Linux gives `ETXTBSY` only on the machine that r
 A file that begins as ELF does is replaced by a rename. The mode is no guide: libraries lack the execute bit, and documents that have it would get N110 back.
 A later test found that a program which ran on the restoring machine was refused, since the check of the right to write it gave `ETXTBSY`. That now counts only for a restore in place (`restore_refuses_a_program_that_runs_here.py`).
 
-## Still open
-A program is still restored in place if a rename would part it from its other names (`linked`) or its owner, or if the user cannot read it. The command cannot tell whether another machine runs it.
+## Programs that cannot be renamed over
+A rename would part a program from its other names (`linked`) or its owner, and the command cannot tell whether another machine runs it. So it now refuses, and says to delete the file first. A file that the user cannot read counts as a program if it is executable.
+To rename anyway was weighed: names outside the restored tree would keep the newer program in silence. The case `linked` demands that the refusal changes nothing, and that the advice works.

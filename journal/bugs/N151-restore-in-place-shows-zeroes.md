@@ -18,6 +18,11 @@ A step brings back the part of that extent below the page's end, and the file gr
 ## Cost
 Reasoned: each step reads on to the next old extent, through the records of at most 8 MiB of the file, and can split it.
 
-## What is left
-A crash between two steps leaves the old bytes up to some point and today's after it, as a crash of `dd conv=notrunc` would. The command fails, both snapshots are whole, and a second restore mends the file. But nothing marks it meanwhile.
-A mark between the steps would give `EIO` to everybody who renames its directory during a restore that meets no fault. That was not built.
+## A crash between two steps
+That left the old bytes up to some point and today's after it, with no mark, if the node both ran the command and managed the file. From level 8, each step but the last leaves a row (`Reversion`), and a new manager finishes what it finds, with the caller's rights.
+If a later step is refused although nobody has written the file, as when the snapshot has been dropped, the file is marked as one that lacks writes.
+
+A mark between all steps was rejected: it would give `EIO` to everybody who renames its directory during a restore that meets no fault. One change for the whole file would hold the node's lock for too long.
+The cost is one more row in each step of a file of over 128 pieces, and one scan for each term. Both tests in `reversions.rs` fail without the row.
+
+A save that lands before the new manager's next step still overtakes the restore, as it does with no crash, and then no command is left to say so. Modes and extended attributes are set by the command, and so are not finished.

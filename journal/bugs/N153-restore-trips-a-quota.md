@@ -8,8 +8,10 @@ A tree of 602 MiB had a quota of 650. While its file of 600 MiB was restored, a 
 ## Cause
 The old version is saved whole under a spare name before the present one is touched, and the quota counts both.
 
-## State
-Open, and no cure was built. A restore in place could read the old version and keep no copy, but one by `rename` cannot. To exempt the spare names would let any user past a quota.
+## Fix
+A restore in place never used its copy, except to prove that the old version can be read, and to find out which attributes the user may give a new file. It now reads the version through, and tries the attributes on an empty file. The copy is made only if the restore in place fails.
+
+A restore by `rename` still needs quota for both versions, as `cp` and `mv` do, and the manual says so. To exempt the spare names would let any user past a quota. A file with no name would narrow that to a moment, and was not built.
 
 ## Test
-`history/restore_trips_a_quota.py` is expected to fail.
+`history/restore_trips_a_quota.py`

@@ -224,6 +224,11 @@ impl Source<'_> {
         Ok(())
     }
 
+    /// Fails if any of the contents cannot be read.
+    pub async fn read_through(&self, attr: &Attr) -> Result<()> {
+        self.for_each_part(attr, |_, _| Ok(())).await
+    }
+
     /// How the path differs from `old`, if it does. What is in a directory is not looked at.
     pub async fn compare(&self, path: &Path, old: &Version) -> Result<Option<&'static str>> {
         let Ok((_held, held_path)) = hold(path, OFlags::empty()) else { return Ok(Some("missing")) };

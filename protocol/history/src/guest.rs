@@ -1,4 +1,5 @@
-//! What a user who is not root may ask: as much as `.snapshot` would show, and to restore what it could have written.
+//! What a user who is not root may ask: as much as `.snapshot` would show, and to restore what it owned or could
+//! have written.
 
 use std::cell::{Cell, RefCell};
 use std::collections::BTreeSet;
@@ -13,7 +14,7 @@ use larkfs_meta::{Caller, Entry, Kind, Refusal};
 
 use crate::questions::Question;
 use crate::rights::{READ, SEARCH, WRITE};
-use crate::{Answer, Error, History, Request, Result};
+use crate::{Answer, Error, History, Request, Result, Version};
 
 /// Bounds the node's memory for one guest, at about 16 MiB.
 const REACHED_MAX: usize = 500_000;
@@ -52,9 +53,7 @@ impl Guest {
     async fn answer(self: Rc<Self>, mut request: Request) -> Result<Answer> {
         let mut refused = Vec::new();
         match &mut request {
-            Request::Overview { .. }
-            | Request::Room
-            | Request::Order(Order::Take { name: None, is_pinned: false, .. }) => {}
+            Request::Overview { .. } | Request::Order(Order::Take { name: None, is_pinned: false, .. }) => {}
             Request::Order(Order::Hold(hold)) | Request::KeepHolding(hold) => {
                 let (tag, source) = self.hold.get().unwrap_or((hold.tag, hold.source));
                 self.hold.set(Some((tag, source)));
@@ -92,7 +91,7 @@ impl Guest {
                 revive.caller = Some(self.caller.clone());
                 self.check(Epoch::END, revive.dir, SEARCH).await?;
                 let names = Vec::from_iter(revive.names.drain(..).take(Revive::NAMES_MAX));
-                let checks = names.iter().map(|old| self.check(revive.snapshot, old.entry.ino, READ | WRITE));
+                let checks = names.iter().map(|old| self.check_reviving(revive.snapshot, old.entry.ino));
                 for (checked, old) in join_all(checks).await.into_iter().zip(names) {
                     match checked {
                         Err(Error::Refused(refusal)) => refused.push((old.name, Err(refusal))),
@@ -144,10 +143,20 @@ impl Guest {
     }
 
     async fn check(&self, snapshot: Epoch, ino: Ino, wanted: u16) -> Result<()> {
-        self.check_reached(snapshot, ino).await?;
-        let version = self.history.version(snapshot, ino).await?.ok_or(Refusal::NotFound)?;
+        let version = self.reached_version(snapshot, ino).await?;
         version.check_access(&self.caller, wanted)?;
         self.history.check_latest_rights(snapshot, &version.attr, wanted, &self.caller).await
+    }
+
+    async fn check_reviving(&self, snapshot: Epoch, ino: Ino) -> Result<()> {
+        let version = self.reached_version(snapshot, ino).await?;
+        version.check_may_revive(&self.caller)?;
+        self.history.check_latest_rights(snapshot, &version.attr, READ | WRITE, &self.caller).await
+    }
+
+    async fn reached_version(&self, snapshot: Epoch, ino: Ino) -> Result<Version> {
+        self.check_reached(snapshot, ino).await?;
+        Ok(self.history.version(snapshot, ino).await?.ok_or(Refusal::NotFound)?)
     }
 
     async fn check_reading(&self, snapshot: Epoch, ino: Ino) -> Result<()> {

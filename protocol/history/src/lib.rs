@@ -35,6 +35,5 @@ pub use history::{History, child_path, walk};
 pub use larkfs_shard::Version;
 pub use restore::{Mount, Outcome, Restore, Target};
 pub use service::{Answer, Error, Overview, Pieces, Request, Result};
-pub use undo::Undo;
 pub use usage::Usage;
 pub use versions::{FileVersion, Trail};

@@ -22,6 +22,8 @@ use crate::{Error, History, Request, Result, Trail, child_path, walk};
 
 /// In one directory.
 const REVIVALS_AT_ONCE_MAX: usize = 8;
+/// A read-only directory that has been made again has this while it is filled.
+const OWNER_MAY_WRITE: u16 = 0o200;
 
 /// What became of one name.
 #[derive(Debug, Clone, PartialEq)]
@@ -202,16 +204,22 @@ impl<'a, M: Mount> Restore<'a, M> {
             .history
             .cases_in(self.snapshot, pair.old.attr.ino, (!pair.is_new).then_some(pair.present))
             .await?;
-        let below = self.treat(pair.present, &pair.path, cases, false).await?;
+        let target =
+            Target { path: &pair.path, dir: pair.parent, present: Some(pair.present), old: &pair.old };
+        if pair.is_new && pair.old.attr.mode & OWNER_MAY_WRITE == 0 {
+            let mut old = pair.old.clone();
+            old.attr.mode |= OWNER_MAY_WRITE;
+            let _or_its_names_are_refused =
+                self.mount.set_attributes(Target { old: &old, ..target }, true).await;
+        }
+        let below = self.treat(pair.present, &pair.path, cases, false).await;
         if pair.is_new {
-            // It lacks only its time, which nobody but its owner may set.
-            let target =
-                Target { path: &pair.path, dir: pair.parent, present: Some(pair.present), old: &pair.old };
+            // It lacks only its time and perhaps its mode, which nobody but its owner may set.
             let _ = self.mount.set_attributes(target, true).await;
         } else if pair.present != pair.old.attr.ino {
             self.pass_quota_on(pair.old.attr.ino, pair.present).await?;
         }
-        Ok(below)
+        below
     }
 
     /// To a directory that was made by hand, or by a restore whose node then died. Only root may do that.

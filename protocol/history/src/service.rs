@@ -7,13 +7,11 @@ use std::time::Duration;
 
 use futures::channel::oneshot;
 use futures::future::try_join_all;
-use larkfs_base::{
-    Backoff, Bytes, ClusterId, Epoch, Ino, Level, MIB, PARITY_FRAGMENTS, Segment, ShardId, lease_times,
-};
+use larkfs_base::{Backoff, Bytes, ClusterId, Epoch, Ino, MIB, Segment, ShardId, lease_times};
 use larkfs_cache::{Cache, Location};
 use larkfs_host::Class;
 use larkfs_manager::{Exchange, Managers, Revert, Revive, Tally};
-use larkfs_map::{Catalog, Hold, Order, PetitionError, Quota, Readability, View, full_width};
+use larkfs_map::{Catalog, Hold, Order, PetitionError, Quota, Readability, View};
 use larkfs_meta::{Data, Entry, Extent, Name, Redirect, Refusal, SegmentState, Verify};
 use larkfs_shard::{Changed, Link, Page, Version};
 use rand::Rng;
@@ -48,6 +46,7 @@ pub enum Error {
     Council(String),
     #[error("the node has stopped, or is of another version than this command")]
     NodeGone,
+    /// No longer given.
     #[error("that must wait until every node has been upgraded")]
     NotUpgraded,
 }
@@ -84,7 +83,7 @@ pub enum Request {
     /// Is never answered. The node renews the hold until the asker has gone, and then ends it.
     KeepHolding(Hold),
     Exchange(Exchange),
-    /// How many bytes can be saved before the council drops all history.
+    /// No longer asked.
     Room,
     /// Whether the file has a name today that it lacks in the snapshot.
     HasNewName(Epoch, Ino),
@@ -171,14 +170,6 @@ impl Node {
                     era: map.lineage.era(),
                 })
             }
-            Request::Order(Order::Hold(_))
-            | Request::KeepHolding(_)
-            | Request::Exchange(_)
-            | Request::Revert(_)
-                if !view.map().allows(Level(7)) =>
-            {
-                return Err(Error::NotUpgraded);
-            }
             Request::KeepHolding(hold) => {
                 let (_is_asking, asker_gone) = oneshot::channel();
                 view.host().spawn(keep_holding(view.clone(), hold, asker_gone));
@@ -193,11 +184,7 @@ impl Node {
                 router.call(it.ino.shard(), revert).await??;
                 Answer::Done
             }
-            Request::Room => {
-                let width = full_width(&view.map()) as u64;
-                let disk_bytes = view.room_above(Catalog::DIRE_FREE_PERCENT);
-                Answer::Room(disk_bytes / (width + PARITY_FRAGMENTS as u64) * width)
-            }
+            Request::Room => return Err(Refusal::Invalid.into()),
             Request::HasNewName(snapshot, ino) => {
                 let node = self.clone();
                 let history = History::new(move |request| node.clone().answer(request));
@@ -207,7 +194,7 @@ impl Node {
             Request::SuspectsLoss(snapshot, ino) => {
                 let map = view.map();
                 let has_lost_disks = map.groups.iter().any(|group| group.suspected_at > 0);
-                match has_lost_disks || map.readability == Readability::Lost || !map.allows(Level(7)) {
+                match has_lost_disks || map.readability == Readability::Lost {
                     true => Answer::Truth(true),
                     false => self.ask(ino.shard(), snapshot, Question::HasLosses, false).await?,
                 }
@@ -220,9 +207,6 @@ impl Node {
             }
             Request::Ask(_, snapshot, Question::Extents(ino, after)) => {
                 Answer::Extents(self.extents(snapshot, ino, after, false).await?)
-            }
-            Request::Ask(_, _, Question::LastRights(_)) if !view.map().allows(Level(7)) => {
-                Answer::Versions(Vec::new())
             }
             Request::Ask(shard, snapshot, question) => self.ask(shard, snapshot, question, false).await?,
             Request::Read { snapshot, ino, range, class } => {

@@ -6,16 +6,7 @@ use futures::future::select;
 use larkfs_base::Epoch;
 use larkfs_map::{Catalog, Hold, Order, Retention};
 
-use crate::history::unpack;
 use crate::{Error, History, Request, Result};
-
-#[derive(Clone, Copy)]
-pub struct Undo {
-    pub snapshot: Epoch,
-    /// A cluster that still has nodes of release 0.2.0 holds nothing. There a restore must save no more than this, or the
-    /// council would drop both snapshots.
-    pub room_bytes: Option<u64>,
-}
 
 impl History {
     /// Takes an undo snapshot, and gives it to `restore`. `tag` is drawn at random.
@@ -23,23 +14,17 @@ impl History {
         &self,
         source: Epoch,
         tag: u64,
-        restore: impl AsyncFnOnce(Undo) -> Result<T>,
+        restore: impl AsyncFnOnce(Epoch) -> Result<T>,
     ) -> Result<T> {
         let mut hold = Hold { tag, source, undo: None, is_over: false, is_of_user: false };
-        let room_bytes = match self.order(Order::Hold(hold)).await {
-            Err(Error::NotUpgraded) => Some(unpack!(self.request(Request::Room).await?, Room)),
-            held => held.map(|_| None)?,
-        };
+        self.order(Order::Hold(hold)).await?;
         if is_next_to_go(&self.overview(false).await?.catalog, source) {
             return Err(Error::Council(
                 "another restore would drop that snapshot: have root pin it first".into(),
             ));
         }
-        let undo = Undo { snapshot: self.take(None, false).await?, room_bytes };
-        if room_bytes.is_some() {
-            return restore(undo).await;
-        }
-        hold.undo = Some(undo.snapshot);
+        let undo = self.take(None, false).await?;
+        hold.undo = Some(undo);
         self.order(Order::Hold(hold)).await?;
         let renew = async {
             let _the_node_has_gone = self.request(Request::KeepHolding(hold)).await;

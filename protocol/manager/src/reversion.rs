@@ -7,7 +7,7 @@ use std::rc::Rc;
 use larkfs_base::{Epoch, Ino, LeaseId, NodeId};
 use larkfs_host::rpc::{Method, Request, Service};
 use larkfs_meta::{Caller, Change, Redirect, Refusal, SetAttr, Submit};
-use larkfs_shard::Obstacle;
+use larkfs_shard::{Obstacle, Reversion};
 use serde::{Deserialize, Serialize};
 
 use crate::revival::RETRY_PAUSE;
@@ -37,11 +37,27 @@ impl Request for Revert {
 
 impl Manager {
     pub(crate) async fn revert(self: Rc<Self>, request: Revert) -> <Revert as Request>::Reply {
-        let ino = request.ino;
-        self.seal(request.snapshot).await?;
+        let Revert { snapshot, ino, version, stamp, caller, .. } = request;
+        self.carry_out(&Reversion { snapshot, ino, version, caller }, stamp).await
+    }
+
+    /// The last manager may have left some, and their commands may be gone too.
+    pub(crate) async fn finish_inherited_reversions(self: Rc<Self>) {
+        self.unblocked.wait_until(|| self.knows_intents.get()).await;
+        let mut from = Ino::default();
+        while let Some(reversion) = self.applied(|state| state.next_reversion(from)).await {
+            from = Ino(reversion.ino.0 + 1);
+            let manager = self.clone();
+            self.spawn(async move { manager.carry_out(&reversion, 0).await });
+        }
+    }
+
+    async fn carry_out(self: &Rc<Self>, reversion: &Reversion, stamp: u64) -> <Revert as Request>::Reply {
+        let ino = reversion.ino;
+        self.seal(reversion.snapshot).await?;
         self.await_killed_before_truncation(ino, NOBODY.node, None).await;
         loop {
-            let step = self.revert_some(&request).await;
+            let step = self.revert_some(reversion, stamp).await;
             if let Err(Failure::Redirect(redirect)) = step {
                 return Err(redirect);
             }
@@ -51,7 +67,7 @@ impl Manager {
                 Ok(true) => break,
                 Ok(false) => {}
                 Err(Failure::Obstacle(Obstacle::Refused(refusal))) => {
-                    return self.barrier().await.map(|()| Err(refusal));
+                    return self.record(|draft| draft.abandon(reversion)).await.map(|()| Err(refusal));
                 }
                 Err(_) => self.host().sleep(self.host().jitter(RETRY_PAUSE)).await,
             }
@@ -62,8 +78,8 @@ impl Manager {
     }
 
     /// Returns whether it is done.
-    async fn revert_some(&self, request: &Revert) -> Result<bool, Failure> {
-        let &Revert { snapshot, ino, version, stamp, ref caller, .. } = request;
+    async fn revert_some(&self, reversion: &Reversion, stamp: u64) -> Result<bool, Failure> {
+        let &Reversion { snapshot, ino, .. } = reversion;
         let emptying = Change::SetAttr { ino, set: SetAttr { size: Some(0), ..SetAttr::default() } };
         let submit = Submit { lease: NOBODY, change: Some(emptying.clone()), ..Submit::default() };
         let _visit = self.begin_handover(&submit).await?;
@@ -76,7 +92,7 @@ impl Manager {
             }
             self.past(draft.state(), snapshot).ok_or(Refusal::Stale)?;
             (draft.stamp, draft.writer) = (stamp.max(self.view.map().version), Some(NOBODY.node));
-            Ok(draft.revert(snapshot, ino, version, caller.as_ref())?)
+            Ok(draft.revert(reversion)?)
         });
         step.await
     }

@@ -24,7 +24,7 @@ pub struct Revive {
     pub dir: Ino,
     /// At most [`Revive::NAMES_MAX`].
     pub names: Vec<OldName>,
-    /// It must have been able to read and write each inode, and be able to change the directory now.
+    /// It must have owned each inode or been able to read and write it, and be able to change the directory now.
     pub caller: Option<Caller>,
     pub complaint: bool,
 }
@@ -157,8 +157,7 @@ impl Manager {
         let exhume = |draft: &mut Draft<'_>, ino| {
             let old = self.past(draft.state(), *snapshot).ok_or(Refusal::Stale)?.version(ino)?;
             let kind = old.attr.kind;
-            let wanted = if kind == Kind::Directory { 0o7 } else { 0o6 };
-            caller.as_ref().map_or(Ok(()), |caller| old.check_access(caller, wanted))?;
+            caller.as_ref().map_or(Ok(()), |caller| old.check_may_revive(caller))?;
             Ok(draft.exhume(*snapshot, old)?.map(|exhumed| (kind, exhumed)))
         };
         let mut outcomes = Vec::new();

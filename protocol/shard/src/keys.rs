@@ -14,7 +14,9 @@ use crate::lifetimes::Dated;
 use crate::locks::HeldLock;
 use crate::pending::Replacement;
 use crate::undo::{Held, Known};
-use crate::{Decision, Enrolment, Intent, Link, Loss, LossSummary, Piece, Receipt, Ticket, Usage, Version};
+use crate::{
+    Decision, Enrolment, Intent, Link, Loss, LossSummary, Piece, Receipt, Reversion, Ticket, Usage, Version,
+};
 
 pub(crate) struct Key<V> {
     pub bytes: larkfs_replica::Key,
@@ -152,6 +154,11 @@ pub(crate) fn writers(ino: Ino) -> Key<Writers> {
 
 pub(crate) fn contents(ino: Ino) -> Key<Contents> {
     Key::new(b'V').number(ino.0)
+}
+
+/// Those of all files, from `ino` on. It is there while a reversion is under way. Since level 8.
+pub(crate) fn reversion(ino: Ino) -> Key<Reversion> {
+    Key::new(b'v').number(ino.0)
 }
 
 pub(crate) fn orphan(ino: Ino) -> Key<Orphan> {

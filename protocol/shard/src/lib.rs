@@ -58,6 +58,7 @@ pub use losses::{Loss, LossKind, LossSummary};
 pub use names::Step;
 pub use past::{Changed, Page, Past, Version};
 pub use recognition::record_kinds;
+pub use reversion::Reversion;
 pub use revival::Exhumed;
 pub use rights::{Right, is_sticky_for};
 pub use roll::{Enrolment, Presence, Receipt};

@@ -2,25 +2,38 @@
 //!
 //! It takes one change for each page of extents. Each is refused if anything else has changed the contents, so no save is
 //! ever replaced that the caller has not seen. Between two, the file has the old bytes up to some point, and then today's.
+//! So an unfinished one is on record, and whoever manages the shard next finishes it, even if nobody asks again.
 
 use larkfs_base::{Epoch, Ino, Level};
-use larkfs_meta::{Attr, Basis, Caller, Refusal, Revocation, WriteMode};
+use larkfs_meta::{Attr, Basis, Caller, LossMark, Refusal, Revocation, WriteMode};
+use serde::{Deserialize, Serialize};
 
 use crate::inodes::check_is_file;
 use crate::overwrites::Made;
 use crate::pending::Replacement;
-use crate::{Draft, Version, keys};
+use crate::{Draft, State, Version, keys};
+
+#[derive(Debug, Clone, PartialEq, Serialize, Deserialize)]
+pub struct Reversion {
+    pub snapshot: Epoch,
+    pub ino: Ino,
+    /// The one at which the caller has seen the file.
+    pub version: u64,
+    pub caller: Option<Caller>,
+}
+
+impl State<'_> {
+    /// The first that is unfinished, of the files from `from` on.
+    pub fn next_reversion(self, from: Ino) -> Option<Reversion> {
+        self.scan(keys::reversion(from), 1).pop()
+    }
+}
 
 impl Draft<'_> {
     /// Returns whether it is done. It fails with [`Refusal::Overtaken`] if the contents have otherwise changed since the
-    /// file had `version`. The file must have nothing [pending](crate::State::has_pending).
-    pub fn revert(
-        &mut self,
-        snapshot: Epoch,
-        ino: Ino,
-        version: u64,
-        caller: Option<&Caller>,
-    ) -> Result<bool, Refusal> {
+    /// file had its `version`. The file must have nothing [pending](crate::State::has_pending).
+    pub fn revert(&mut self, reversion: &Reversion) -> Result<bool, Refusal> {
+        let (&Reversion { snapshot, ino, version, .. }, caller) = (reversion, reversion.caller.as_ref());
         let old = self.state().at(snapshot).ok_or(Refusal::Stale)?.attr(ino)?;
         self.revoke(ino, caller.map_or(Revocation::Capabilities, |_| Revocation::Everything))?;
         let mut attr = self.load_attr(ino)?;
@@ -52,8 +65,26 @@ impl Draft<'_> {
         let made = if self.level >= Level(8) { Made::Restated } else { Made::Hole };
         self.note_new_contents(&attr, WriteMode::Write, vec![(0..u64::MAX, made)]);
         self.note_reverted_to(ino, snapshot, reached);
+        if !is_done && self.level >= Level(8) {
+            self.put(keys::reversion(ino), reversion);
+        } else if self.state().get(keys::reversion(ino)).is_some() {
+            self.delete(keys::reversion(ino));
+        }
         self.effects.adds_metadata = true;
         Ok(is_done)
+    }
+
+    /// Gives up a reversion of which a later step has been refused. Unless another change of the contents has overtaken it,
+    /// the file is marked as one that lacks writes.
+    pub fn abandon(&mut self, reversion: &Reversion) {
+        let &Reversion { snapshot, ino, .. } = reversion;
+        if self.state().get(keys::reversion(ino)).as_ref() != Some(reversion) {
+            return;
+        }
+        self.delete(keys::reversion(ino));
+        if self.state().attr(ino).is_ok() && self.state().reverted_to(ino, snapshot).is_some() {
+            self.change_writers(ino, |writers| writers.loss = Some(LossMark::default()));
+        }
     }
 
     /// Sees to the first extents that end above `after`, and returns up to where.

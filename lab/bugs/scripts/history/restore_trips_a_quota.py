@@ -1,12 +1,12 @@
-"""A tree is within its quota before and after a restore, which stands still once it has saved its copy.
-A colleague must be able to save there meanwhile. The control has a larger quota."""
+"""A tree is within its quota before and after a restore, which stands still if it has saved a copy.
+A colleague must be able to save there meanwhile, and the restore must end. The control has a larger quota."""
 
 import errno
 import subprocess
 from pathlib import Path
 
 from common import judge, run
-from history_tools import IS_CONTROL, lark, save, take, verdict
+from history_tools import IS_CONTROL, checksum, lark, save, take, verdict
 
 
 def is_refused(path):
@@ -20,14 +20,16 @@ def is_refused(path):
 
 def case(cluster):
     here, there = (Path(it, "show") for it in cluster.mounts[:2])
-    here.mkdir(), save(here / "scene", 6)
+    here.mkdir()
+    good = save(here / "scene", 6)
     lark("quota", "set", here, "20MiB" if IS_CONTROL else "8MiB"), take(cluster.mounts[0], "good")
     run("truncate", "-s+4", here / "scene")
     stall = ["strace", "-o/dev/null", "-etrace=fsync", "-einject=fsync:delay_exit=300s"]
     restore = subprocess.Popen([*stall, "larkfs", "restore", here, "--from", "good"])
-    was_refused = cluster.wait(lambda: is_refused(there / "note"), 60)
+    cluster.wait(lambda: is_refused(there / "note") or restore.poll() is not None, 60)
+    is_back = restore.poll() == 0 and checksum(there / "scene") == good
     restore.kill()
-    return verdict(was_refused, "the restore's copy has used up the quota", "the colleague could save")
+    return verdict(is_refused(there / "note") or not is_back, "the restore's copy has used up the quota", "the colleague could save")
 
 
 judge(case, 3, "--capacity", "256MiB")

@@ -2,14 +2,14 @@
 
 mod mounted;
 
-use std::cell::{Cell, RefCell};
+use std::cell::RefCell;
 use std::os::unix::ffi::OsStrExt;
 use std::path::Path;
 
 use anyhow::{Context, Result, bail, ensure};
 use futures::lock::Mutex;
 use larkfs_base::Epoch;
-use larkfs_history::{Error, History, Restore, Trail, Undo};
+use larkfs_history::{Error, History, Restore, Trail};
 use larkfs_host::Class;
 use larkfs_map::time_as_text;
 use larkfs_meta::{Entry, Name, Refusal};
@@ -147,9 +147,9 @@ pub async fn restore(path: &Path, from: Option<String>, json: bool) -> Result<Ex
     );
     let source = Source { history: &history, snapshot, class: Class::Read, progress: &progress };
     let tree = Tree::open(&mount.dir)?;
-    let run = async |Undo { snapshot: undo, room_bytes }| {
-        let (room_bytes, restored, firsts) = (Cell::new(room_bytes), RefCell::default(), Mutex::default());
-        let mount = Mounted { source, undo, room_bytes, tree, mount, restored, firsts };
+    let run = async |undo| {
+        let (restored, firsts) = (RefCell::default(), Mutex::default());
+        let mount = Mounted { source, undo, tree, mount, restored, firsts };
         Restore::new(&history, snapshot, &mount).run(trail).await?;
         let undo = history.overview(false).await?.catalog.snapshots.remove(&undo).map(|it| it.name);
         Ok(Restored { snapshot: name.clone(), undo, ..mount.restored.take() })

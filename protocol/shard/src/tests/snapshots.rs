@@ -142,7 +142,7 @@ impl Rig {
 
     fn revert_some(&mut self, snapshot: Epoch, ino: Ino, version: u64) -> Result<bool, Refusal> {
         self.merge();
-        self.change(|draft| draft.revert(snapshot, ino, version, None))
+        self.change(|draft| draft.revert(&crate::Reversion { snapshot, ino, version, caller: None }))
     }
 
     fn write_bytes(&mut self, ino: Ino, offset: u64, len: u32) -> Span {
