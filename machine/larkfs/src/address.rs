@@ -17,9 +17,15 @@ const SEEDS_GREETED_MAX: usize = 8;
 const FAR_AWAY: [IpAddr; 2] =
     [IpAddr::V4(Ipv4Addr::new(192, 0, 2, 1)), IpAddr::V6(Ipv6Addr::new(0x2001, 0xdb8, 0, 0, 0, 0, 0, 1))];
 
+/// An address to listen at.
+pub fn parse_own(text: &str) -> Result<SocketAddr, &'static str> {
+    text.parse().map_err(|_| "expected an IP address and a port, such as 10.0.0.7:274 or [fd00::7]:274")
+}
+
 /// Checks only the form of a `--join` address. Its host is looked up later, by [`seeds`].
 pub fn parse_seed(text: &str) -> Result<String, String> {
     match text.trim().rsplit_once(':') {
+        _ if text.trim().contains(char::is_whitespace) => Err("put commas between the addresses".into()),
         Some((host, port)) if !host.is_empty() && port.parse::<u16>().is_ok() => Ok(text.trim().into()),
         _ => Err("expected IP:PORT or HOST:PORT".into()),
     }

@@ -2,6 +2,7 @@
 //! and flags override both.
 
 use std::any::TypeId;
+use std::error::Error;
 use std::ffi::OsString;
 use std::path::{Path, PathBuf};
 
@@ -14,6 +15,11 @@ use crate::options::ONE_DISK;
 
 const PACKAGED_FILE: &str = "/etc/larkfs/larkfs.conf";
 const OTHER_QUOTES: [char; 9] = ['“', '”', '„', '‘', '’', '‚', '«', '»', '`'];
+
+/// What the command line would refuse too. It gives the same status, on which the service is not started again.
+#[derive(Debug, thiserror::Error)]
+#[error("{0}")]
+struct Misuse(String);
 
 /// Exits if the arguments are wrong.
 pub fn parse<T: Parser>() -> Result<T> {
@@ -45,8 +51,12 @@ fn arguments(command: Command) -> Result<Vec<OsString>> {
         && let Some(path) = given.get_one::<PathBuf>("config").cloned().or_else(|| default_file(name, given))
     {
         arguments.extend((!given.contains_id("config")).then(|| format!("--config={PACKAGED_FILE}").into()));
-        let flags = flags(&path, invoked, given);
-        arguments.extend(flags.with_context(|| format!("cannot use {}", path.display()))?);
+        match flags(&path, invoked, given).with_context(|| format!("cannot use {}", path.display())) {
+            Err(error) if error.is::<Misuse>() => {
+                clap::Error::raw(ErrorKind::ValueValidation, format!("{error:#}\n")).exit()
+            }
+            flags => arguments.extend(flags?),
+        }
     }
     if count(&arguments, "--data") > 1 {
         clap::Error::raw(ErrorKind::ArgumentConflict, format!("`data` is given twice, but {ONE_DISK}\n"))
@@ -99,16 +109,51 @@ fn add_flag(flags: &mut Vec<OsString>, line: &str, invoked: &Command, given: &Ar
     };
     let (value, switch) = (value(rest)?, OsString::from(format!("--{name}")));
     match &*value.to_lowercase() {
-        _ if is_overridden || value.is_empty() => {}
+        _ if value.is_empty() => {}
+        _ if name == "config" => bail!("one file cannot include another: copy its lines into this one"),
+        _ if is_overridden => {}
         _ if is_path(option) && value.starts_with(['=', '>', '~', '$']) => {
             bail!("`{value}` would be a relative path: write the whole path, or else put `./` before it")
         }
-        _ if option.get_action().takes_values() => flags.push(format!("--{name}={value}").into()),
-        "true" | "yes" | "on" | "1" => flags.push(switch),
+        _ if has_variable(value) && !rest.trim().starts_with('\'') => {
+            bail!(
+                "variables are not expanded: write out `{value}`, or put it in single quotes to have it as it is"
+            )
+        }
+        _ if option.get_action().takes_values() => add_value(flags, option, &name, value)?,
+        "true" | "yes" | "on" | "1" => flags.extend((!flags.contains(&switch)).then_some(switch)),
         "false" | "no" | "off" | "0" => flags.retain(|flag| *flag != switch),
         _ => bail!("`{name}` is either true or false"),
     }
     Ok(())
+}
+
+/// The command line's own check would name a flag, and no line.
+fn add_value(flags: &mut Vec<OsString>, option: &Arg, name: &str, value: &str) -> Result<(), Misuse> {
+    let (flag, is_list) = (format!("--{name}"), option.get_value_delimiter().is_some());
+    if !is_list && count(flags, &flag) > 0 {
+        let advice = if name == "data" { format!("but {ONE_DISK}") } else { "so remove one".into() };
+        return Err(Misuse(format!("`{name}` is given twice, {advice}")));
+    }
+    let items = value.split(|it: char| is_list && (it == ',' || it.is_whitespace()));
+    for item in items.filter(|item| !item.is_empty()) {
+        let check =
+            Command::new("check").arg(Arg::new("value").value_parser(option.get_value_parser().clone()));
+        if let Err(error) = check.try_get_matches_from(["check", "--", item]) {
+            let why = error.source().map_or_else(|| error.kind().to_string(), ToString::to_string);
+            return Err(Misuse(format!("`{name}` cannot be `{item}`: {why}")));
+        }
+        flags.push(format!("{flag}={item}").into());
+    }
+    Ok(())
+}
+
+/// As a shell writes one. Kept as typed, it would give a whole fleet one name or one zone.
+fn has_variable(value: &str) -> bool {
+    value
+        .split('$')
+        .skip(1)
+        .any(|after| after.starts_with(|it: char| it.is_ascii_alphabetic() || "_{(".contains(it)))
 }
 
 fn is_path(option: &Arg) -> bool {
@@ -181,6 +226,38 @@ mod tests {
     #[test]
     fn a_later_line_turns_a_switch_off() {
         assert_eq!(read(b"new = true\nzone = a\nnew = false").unwrap(), ["--zone=a"]);
+    }
+
+    #[test]
+    fn seeds_may_be_parted_by_commas_or_spaces() {
+        for line in ["join = a:1,b:1", "join = a:1, b:1,", "join = a:1 b:1", "join = a:1\njoin = b:1"] {
+            assert_eq!(read(line.as_bytes()).unwrap(), ["--join=a:1", "--join=b:1"]);
+        }
+    }
+
+    #[test]
+    fn a_dollar_sign_stands_for_itself_only_where_no_variable_can_be_meant() {
+        assert_eq!(read(b"zone = '$SITE'\nname = ws$").unwrap(), ["--zone=$SITE", "--name=ws$"]);
+    }
+
+    #[test]
+    fn a_refusal_names_the_line_and_the_cause() {
+        let refusals = [
+            ("config = /etc/site.conf", "cannot include"),
+            ("name = $HOSTNAME", "not expanded"),
+            ("name = \"ws-$(hostname)\"", "not expanded"),
+            ("data = /disks/${SITE}/data", "not expanded"),
+            ("capacity = 8000Mb", "bits"),
+            ("background-rate = 100mb", "bits"),
+            ("listen = 127.0.0.1", "port"),
+            ("join = a:1 b", "`b`"),
+            ("role = --help", "store or cache"),
+            ("zone = b", "given twice"),
+        ];
+        for (line, cause) in refusals {
+            let error = format!("{:#}", read(format!("zone = a\n{line}").as_bytes()).unwrap_err());
+            assert!(error.starts_with("line 2") && error.contains(cause), "{error}");
+        }
     }
 
     #[test]

@@ -29,7 +29,7 @@ pub struct NodeOptions {
     #[arg(long, env = "LARKFS_DATA", value_name = "DIR", value_parser = PathBufValueParser::new().try_map(refuse_list))]
     pub data: PathBuf,
     /// The address at which other nodes reach this one, by TCP and UDP.
-    #[arg(long, env = "LARKFS_LISTEN", value_name = "IP:PORT")]
+    #[arg(long, env = "LARKFS_LISTEN", value_name = "IP:PORT", value_parser = address::parse_own)]
     pub listen: SocketAddr,
     /// The cluster's key, as made by `larkfs keygen`.
     #[arg(long, env = "LARKFS_KEY_FILE", value_name = "FILE")]
@@ -69,7 +69,7 @@ pub struct NodeOptions {
     // for monitoring, on 127.0.0.1 or behind a proxy. journal/operations.md says how the dashboard gets its
     // figures; no entry covers the default.
     /// Serve a read-only dashboard at / and Prometheus metrics at /metrics, to anybody.
-    #[arg(long, env = "LARKFS_HTTP", value_name = "IP:PORT")]
+    #[arg(long, env = "LARKFS_HTTP", value_name = "IP:PORT", value_parser = address::parse_own)]
     pub http: Option<SocketAddr>,
     // The dashboard then says in which directories the load is. It is off because anybody who can reach the port would see
     // those paths, whatever their permissions. Turn it on if only administrators can. See journal/who-is-busy.md.
@@ -88,7 +88,7 @@ pub struct NodeOptions {
     // traffic.
     /// The most that this node fetches in a second for repair, scrubbing and cleaning, such as 20MiB
     /// [default: no cap; it yields to users]
-    #[arg(long, env = "LARKFS_BACKGROUND_RATE", value_name = "SIZE", value_parser = units::parse_size)]
+    #[arg(long, env = "LARKFS_BACKGROUND_RATE", value_name = "SIZE", value_parser = units::parse_rate)]
     pub background_rate: Option<u64>,
     /// How much running time the scrub takes to read all that this node stores. It resumes after a restart
     /// [default: a week]

@@ -6,9 +6,16 @@ const PREFIXES: [&str; 5] = ["k", "m", "g", "t", "p"];
 const SIZE_BYTES_MIN: f64 = (1u64 << 20) as f64;
 const SIZE_BYTES_MAX: f64 = (1u64 << 52) as f64;
 const YEAR_SECONDS: u64 = 366 * 24 * 3600;
+const BITS: &str = "that unit may mean bits: give bytes, with a capital B, as in 100MB or 2GiB";
 
 pub fn parse_size(text: &str) -> Result<u64, String> {
-    let text = text.to_ascii_lowercase();
+    let lowercase = text.to_ascii_lowercase();
+    if text.ends_with('b') && text != lowercase
+        || ["bit", "bits", "bps"].iter().any(|it| lowercase.ends_with(it))
+    {
+        return Err(BITS.into());
+    }
+    let text = lowercase;
     let (number, unit) = text.split_at(text.find(char::is_alphabetic).unwrap_or(text.len()));
     let mut factors = (1..).zip(PREFIXES).filter_map(|(power, prefix)| match unit.strip_prefix(prefix)? {
         "b" => Some(1000f64.powi(power)),
@@ -21,6 +28,12 @@ pub fn parse_size(text: &str) -> Result<u64, String> {
         Some(bytes) => Ok(bytes as u64),
         None => Err("expected a size of at least 1MiB, such as 256MiB or 2GiB".into()),
     }
+}
+
+/// In a second. Networks are measured in bits, so here not even `mb` is taken for bytes.
+pub fn parse_rate(text: &str) -> Result<u64, String> {
+    let size = text.strip_suffix("/s").unwrap_or(text);
+    if size.ends_with('b') { Err(BITS.into()) } else { parse_size(size) }
 }
 
 pub fn parse_seconds(text: &str) -> Result<Duration, String> {
@@ -74,5 +87,17 @@ mod tests {
             ["2", "-1GiB", "GiB", "2 GiBs", "nan", "1e30", ""].iter().all(|text| parse_size(text).is_err())
         );
         assert_eq!(size(3 << 29), "1.5 GiB");
+    }
+
+    #[test]
+    fn bits_are_not_taken_for_bytes() {
+        assert_eq!(
+            [parse_size("8mb"), parse_rate("8MB"), parse_rate("8MB/s")].map(Result::unwrap),
+            [8_000_000; 3]
+        );
+        for text in ["8Mb", "8 Gib", "8Mbit", "8Mbps"] {
+            assert_eq!(parse_size(text), Err(BITS.into()));
+        }
+        assert_eq!(parse_rate("8mb/s"), Err(BITS.into()));
     }
 }
