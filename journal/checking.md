@@ -1619,6 +1619,14 @@ A model that wrote none of them judged them by reading. Nothing in the last colu
 
 One later change is unjudged: N54's script went from `fixed` to a `race` of [N154](bugs/N154-a-link-beside-an-open-holds-up-saves.md), which is open.
 
+## Tests of losses and restores that changed with their fixes
+| Test | Change | Verdict |
+|---|---|---|
+| `accepting_gives_up_no_file_of_a_machine_that_is_off_though_reads_no_longer_wait_for_it` | It demanded K25 itself. As `accepting_gives_up_no_file_of_a_machine_that_has_been_off_for_over_an_hour`, it waits the same 4,500 s, and demands `unavailable` where it did `lost`. | Unjudged |
+| `restore_kills_a_running_program.py linked` | It accepts a refusal, if the file is unchanged and both names are restored once they have been deleted. The program must still live. | Unjudged |
+| `restore_trips_a_quota.py` | It stops waiting for a refusal once the restore has ended, and then also demands status 0 and the old bytes. | Unjudged |
+| `recoveries_at_once_get_two_regions.py` | Its case for the deleted mount is gone. It also demands that a local disk shows the same. | Unjudged |
+
 ## The checks of ab550be8
 `.ci/run` passed once on a clean clone. The drill with both mounts then passed 120 runs of 120, a drill of kills and pauses on the default mount 60 of 60, and N47's script 18 of 18.
 An independent record of 128,951 calls under 88 faults showed no silent loss. It had 26 torn reads that fit N147, and nine errors of `fsync` or unlocking that were not traced.

@@ -381,6 +381,11 @@ The *first audit of the code* is the [hostile reading of `d214d2e`](../open-bugs
 - [N151](N151-restore-in-place-shows-zeroes.md): A restore in place shows zeroes that neither version has.
 - [N152](N152-restore-drops-a-name-during-an-upgrade.md): During an upgrade, a restore takes a file's name away for a moment.
 - [N153](N153-restore-trips-a-quota.md): A restore's spare copy takes its tree over the quota.
+- [N167](N167-status-says-lost-after-the-data-is-back.md): Status says `lost` for minutes after the data is back.
+- [N168](N168-the-scrub-reads-only-memory.md): The scrub reads the page cache, and not the disk.
+- [N170](N170-a-full-btrfs-disk-keeps-a-node-down.md): A node cannot restart on a full btrfs disk.
+- [N171](N171-a-user-cannot-restore-read-only-files.md): A user cannot restore their own read-only files.
+- [N173](N173-the-configuration-is-misread.md): The configuration file is misread in silence.
 - [N154](N154-a-link-beside-an-open-holds-up-saves.md): A link beside an open holds up saves.
 - [N155](N155-a-stall-tears-an-append.md): A stall tears an append.
 - [N156](N156-a-direct-append-was-split.md): A direct append was split.

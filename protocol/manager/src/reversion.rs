@@ -38,7 +38,7 @@ impl Request for Revert {
 impl Manager {
     pub(crate) async fn revert(self: Rc<Self>, request: Revert) -> <Revert as Request>::Reply {
         let Revert { snapshot, ino, version, stamp, caller, .. } = request;
-        self.carry_out(&Reversion { snapshot, ino, version, caller }, stamp).await
+        self.carry_out(&Reversion { snapshot, ino, version, caller }, Some(stamp)).await
     }
 
     /// The last manager may have left some, and their commands may be gone too.
@@ -48,11 +48,16 @@ impl Manager {
         while let Some(reversion) = self.applied(|state| state.next_reversion(from)).await {
             from = Ino(reversion.ino.0 + 1);
             let manager = self.clone();
-            self.spawn(async move { manager.carry_out(&reversion, 0).await });
+            self.spawn(async move { manager.carry_out(&reversion, None).await });
         }
     }
 
-    async fn carry_out(self: &Rc<Self>, reversion: &Reversion, stamp: u64) -> <Revert as Request>::Reply {
+    /// One that was inherited has no `stamp`.
+    async fn carry_out(
+        self: &Rc<Self>,
+        reversion: &Reversion,
+        stamp: Option<u64>,
+    ) -> <Revert as Request>::Reply {
         let ino = reversion.ino;
         self.seal(reversion.snapshot).await?;
         self.await_killed_before_truncation(ino, NOBODY.node, None).await;
@@ -78,7 +83,7 @@ impl Manager {
     }
 
     /// Returns whether it is done.
-    async fn revert_some(&self, reversion: &Reversion, stamp: u64) -> Result<bool, Failure> {
+    async fn revert_some(&self, reversion: &Reversion, stamp: Option<u64>) -> Result<bool, Failure> {
         let &Reversion { snapshot, ino, .. } = reversion;
         let emptying = Change::SetAttr { ino, set: SetAttr { size: Some(0), ..SetAttr::default() } };
         let submit = Submit { lease: NOBODY, change: Some(emptying.clone()), ..Submit::default() };
@@ -87,11 +92,16 @@ impl Manager {
         self.scan_turns.wait(self.host(), ino).await;
         self.merge_pending(ino).await?;
         let step = self.commit(self.host().wall_clock(), |draft| {
+            // Its command has finished it after all, and may have set attributes since that a further step would undo.
+            if stamp.is_none() && !draft.state().is_under_way(reversion) {
+                return Ok(true);
+            }
             if draft.state().has_pending(ino) {
                 return Err(Obstacle::Retry.into());
             }
             self.past(draft.state(), snapshot).ok_or(Refusal::Stale)?;
-            (draft.stamp, draft.writer) = (stamp.max(self.view.map().version), Some(NOBODY.node));
+            (draft.stamp, draft.writer) =
+                (stamp.unwrap_or(0).max(self.view.map().version), Some(NOBODY.node));
             Ok(draft.revert(reversion)?)
         });
         step.await

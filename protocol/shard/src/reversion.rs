@@ -27,6 +27,10 @@ impl State<'_> {
     pub fn next_reversion(self, from: Ino) -> Option<Reversion> {
         self.scan(keys::reversion(from), 1).pop()
     }
+
+    pub fn is_under_way(self, reversion: &Reversion) -> bool {
+        self.get(keys::reversion(reversion.ino)).as_ref() == Some(reversion)
+    }
 }
 
 impl Draft<'_> {
@@ -78,7 +82,7 @@ impl Draft<'_> {
     /// the file is marked as one that lacks writes.
     pub fn abandon(&mut self, reversion: &Reversion) {
         let &Reversion { snapshot, ino, .. } = reversion;
-        if self.state().get(keys::reversion(ino)).as_ref() != Some(reversion) {
+        if !self.state().is_under_way(reversion) {
             return;
         }
         self.delete(keys::reversion(ino));

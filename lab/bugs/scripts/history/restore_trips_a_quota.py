@@ -29,7 +29,8 @@ def case(cluster):
     cluster.wait(lambda: is_refused(there / "note") or restore.poll() is not None, 60)
     is_back = restore.poll() == 0 and checksum(there / "scene") == good
     restore.kill()
-    return verdict(is_refused(there / "note") or not is_back, "the restore's copy has used up the quota", "the colleague could save")
+    is_bug = is_refused(there / "note") or not is_back
+    return verdict(is_bug, "the restore's copy has used up the quota", "the colleague could save")
 
 
 judge(case, 3, "--capacity", "256MiB")

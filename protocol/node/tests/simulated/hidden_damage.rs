@@ -1,20 +1,23 @@
 //! Damage on a device, of which the page cache still has a sound copy. Only a scrub that goes past the cache can find it.
 
 use larkfs_base::{KIB, MIB};
+use larkfs_map::Readability;
 use larkfs_world::Damage;
 
 use crate::studio::{Studio, seconds};
 
 #[test]
 fn the_scrub_has_a_fragment_mended_that_is_sound_only_in_the_page_cache() {
-    for damage in [Damage::Flipped, Damage::Unreadable] {
+    for (damage, copies) in [(Damage::Flipped, 1), (Damage::Unreadable, 1), (Damage::Flipped, 3)] {
         let studio = Studio::up(1, 3);
         studio.save(0, "scene", 2 * MIB);
-        let disk = studio.computers[1].disk();
-        disk.damage_beneath_cache("fragments", 128 * KIB as u64, damage);
-        assert!(studio.run_until(seconds(600.0), || studio.count("store_damaged_reads") > 0), "{damage:?}");
-        studio.run_for(seconds(300.0));
-        assert_eq!(studio.count("store_damaged_reads"), 1, "later passes have met it again");
+        for computer in &studio.computers[..copies] {
+            computer.disk().damage_beneath_cache("fragments", 128 * KIB as u64, damage);
+        }
+        let is_lost =
+            studio.run_until(seconds(600.0), || studio.map(0).readability >= Readability::Unavailable);
+        assert!(!is_lost, "the caches have it");
+        assert_eq!(studio.count("store_damaged_reads"), copies as u64, "each is met once, and then mended");
         studio.wait_until_ok(0, seconds(60.0));
         studio.assert_holds(1, "scene", 2 * MIB);
     }
