@@ -1,6 +1,6 @@
 # What Linux does not let the write path cure
 
-Each of these was a known issue. Its argument was checked against the source of Linux 6.12, and the safest behaviour that is left was chosen. [The manual](../docs/limits.md) has them in plain words.
+Each of these was a known issue. Its argument was checked against the source of Linux 6.12, and the safest behaviour that is left was chosen. Another model then read `fuse_write_flags`, `generic_write_checks_count`, `fuse_file_fallocate`, `fuse_fill_write_pages` and `fuse_get_user_pages` again, and found them as described. It did not check S8 or H19. [The manual](../docs/limits.md) has them in plain words.
 
 ## The flags of an asynchronous write (L8, W18)
 `generic_write_checks` puts the kernel's size in the place of an append's offset, and `fuse_write_flags` sends only the descriptor's flags and the wish to sync. So an append and a write in place at the same end give requests that are equal in every bit.
