@@ -17,8 +17,9 @@ No way is sought for a caller who may search every directory. For others, a refu
 ## Test
 `newmount/snapshot_is_denied_amid_moves.py`, for root and for a user. Both failed without the fix.
 
-## What is left
-By reading: across shards, a name goes before its inode changes. A user who looks in between is still refused.
+## Moves during the walk
+It was feared that across shards a name goes before its inode changes. But each question about the present first waits for its shard's intents (`Manager::catch_up`), so the second look sees the change.
+A *directory* that moved during the walk could still lead it through one that had become private since. A refusal now counts only if two walks agree. The test is in `history/src/rights.rs`.
 
 ## The test that found it
 It failed in two whole runs of two, and in one run of six by itself. With the fix it passed 46 runs of 46.

@@ -2,7 +2,7 @@
 //!
 //! An inode's latest rights are those of today, or if it has been deleted, those that it had then.
 
-use std::collections::BTreeSet;
+use std::collections::{BTreeMap, BTreeSet};
 
 use larkfs_base::{Epoch, Ino};
 use larkfs_meta::{Attr, Caller, Capability, Kind, Refusal};
@@ -22,7 +22,8 @@ impl History {
         if dir.ino == Ino::ROOT {
             return Ok(());
         }
-        check_way_into(dir.parent, caller, async |ino| self.version(snapshot, ino).await).await
+        let as_it_was = async |_, ino| Ok(self.version(snapshot, ino).await?.map(|it| (snapshot, it)));
+        check_way_into(snapshot, dir.parent, caller, as_it_was).await
     }
 
     /// Whether the caller last owned the inode or had the `wanted` bits of its mode, and had a way to it.
@@ -73,12 +74,11 @@ impl History {
             }
         };
         for dir in dirs {
-            let mut since = snapshot;
-            let latest = async |ino| {
-                let latest = self.latest_version(since, ino).await?;
-                Ok(latest.inspect(|&(last, _)| since = last).map(|(_, version)| version))
-            };
-            match check_way_into(dir, caller, latest).await {
+            match check_way_into(snapshot, dir, caller, async |since, ino| {
+                self.latest_version(since, ino).await
+            })
+            .await
+            {
                 Err(Error::Refused(Refusal::Denied)) => {}
                 checked => return checked,
             }
@@ -132,20 +132,63 @@ impl History {
     }
 }
 
-/// Whether the caller may search `dir`, and every directory above it.
+/// Whether the caller may search `dir`, and every directory above it. `version_of` is as [`History::latest_version`].
+///
+/// Today's directories move during the walk, which can then lead through one that was never above `dir` with the rights that
+/// it has by then. So a refusal counts only if a second walk has met the same directories, unmoved.
 async fn check_way_into(
-    mut dir: Ino,
+    snapshot: Epoch,
+    dir: Ino,
     caller: &Caller,
-    mut version_of: impl AsyncFnMut(Ino) -> Result<Option<Version>>,
+    version_of: impl AsyncFn(Epoch, Ino) -> Result<Option<(Epoch, Version)>>,
 ) -> Result<()> {
-    let mut passed = BTreeSet::new();
-    while passed.insert(dir) {
-        let version = version_of(dir).await?.ok_or(Refusal::Denied)?;
-        version.check_access(caller, SEARCH)?;
-        if dir == Ino::ROOT {
-            return Ok(());
+    let mut last_way = BTreeMap::new();
+    loop {
+        let (mut since, mut dir, mut way) = (snapshot, dir, BTreeMap::new());
+        let refusal = loop {
+            if way.contains_key(&dir) {
+                break Error::Inconsistent;
+            }
+            let Some((last, version)) = version_of(since, dir).await? else { break Refusal::Denied.into() };
+            way.insert(dir, (version.attr.names_version, version.attr.rights_version));
+            match version.check_access(caller, SEARCH) {
+                Err(refusal) => break refusal.into(),
+                Ok(()) if dir == Ino::ROOT => return Ok(()),
+                Ok(()) => (since, dir) = (last, version.attr.parent),
+            }
+        };
+        if way == last_way {
+            return Err(refusal);
         }
-        dir = version.attr.parent;
+        last_way = way;
     }
-    Err(Error::Inconsistent)
+}
+
+#[cfg(test)]
+mod tests {
+    use std::cell::Cell;
+
+    use futures::FutureExt;
+
+    use super::*;
+
+    /// N137. The shot leaves a directory just after it has been looked at, and that is then made private.
+    #[test]
+    fn a_directory_that_has_been_left_during_the_walk_refuses_nobody() {
+        let (shot, private, user) = (Ino(100), Ino(101), Caller { uid: 7, ..Caller::default() });
+        for (leaves, expected) in [(true, Ok(())), (false, Err(Refusal::Denied.into()))] {
+            let looks = Cell::new(0);
+            let version_of = async |since, ino| {
+                let has_left = looks.replace(looks.get() + 1) > 0 && leaves;
+                let attr = Attr {
+                    mode: if ino == private { 0o700 } else { 0o755 },
+                    parent: if ino == shot && !has_left { private } else { Ino::ROOT },
+                    names_version: u64::from(ino == shot && has_left),
+                    ..Attr::blank(ino, Kind::Directory)
+                };
+                Ok(Some((since, Version { attr, xattrs: Default::default() })))
+            };
+            assert_eq!(check_way_into(Epoch::END, shot, &user, version_of).now_or_never(), Some(expected));
+        }
+    }
 }
