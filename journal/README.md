@@ -100,6 +100,7 @@ Read these first.
 - [token-table.md](token-table.md): A grant takes one bit, and changes of owner go only to the nodes that have seen the file, so neither cost grows much with the cluster.
 - [directory-times.md](directory-times.md): Readers time their own copies of a busy directory's attributes, so those lag by under a second through any fault.
 - [lost-locks.md](lost-locks.md): A lost lock stops every write that may rely on it, and two upgrades of one lock no longer wait for ever.
+- [lock-holders.md](lock-holders.md): A lost lock stops its holders and not their user. Each descriptor is asked which handle it is.
 
 ## The former mount
 Its code has been deleted. These entries still say much about Linux.
@@ -127,6 +128,7 @@ Its code has been deleted. These entries still say much about Linux.
 - [retired-cases.md](retired-cases.md): The cases that go at the switch, each with its reason.
 - [write-tokens.md](write-tokens.md): One machine writes a file at a time, and a late write is refused by the version on which it was made.
 - [overtaken-writes.md](overtaken-writes.md): After an absence, each commit has its own bytes checked, so writes beside another machine's are kept.
+- [new-names.md](new-names.md): A dead writer's file gets no new name, though its directory moves. Copies after a refused `rename` are refused too.
 - [holes-and-padding.md](holes-and-padding.md): A call goes on working on the pages after its answer. New holes stay hidden until then.
 - [expiring-waits.md](expiring-waits.md): Each wait of the new mount that can run out, and what follows if it does.
 - [sigbus.md](sigbus.md): No program learns of a size before its kernel has it, and a truncation gives way to calls that are under way.

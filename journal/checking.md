@@ -1586,6 +1586,19 @@ That may also be why two clusters once stood still beside `writes_beyond_a_share
 
 The verdicts are at the end of this page.
 
+## Tests that changed with the rules for new names, lost locks and times
+A marked file now gets no free name until an `fsync` has reported it ([why](new-names.md)), and a lost lock stops only its holders ([why](lock-holders.md)).
+
+| Test | Change | Verdict |
+|---|---|---|
+| `a_file_whose_writer_has_just_gone_replaces_no_other_but_can_be_moved`, and its twin for dropped writes | Renamed. They also demand that a `rename` to a free name and a `link` fail before the report. | Unjudged |
+| `a_new_name_or_path_for_such_a_file_is_not_refused…` | Now `such_a_file_gets_a_new_path_at_once_and_a_new_name_only_after_a_report`. | Unjudged |
+| `it_is_kept_if_others_have_only_read…`, `old_stores_land_on_no_save…`, `a_writer_with_a_sick_link…`, `but_it_is_refused_on_a_machine_where…` | An `fsync` that must fail comes before their `rename` of a marked file. | Unjudged |
+| `random.rs`, and `failures.rs` in `lab/check` | The excuse for an absent writer's file now covers free names and links, as it did for the former mount. | Unjudged |
+| `move_that_copies.py`, `trial_mount_publishes_a_part.py`, `handoffs` in `aimed.py`, and the dead writer's scenario in `contract.py` | The directory must move, and the file must be refused a new name. | Unjudged |
+| `a_lost_lock_stops_the_changes_of_its_user_and_of_nobody_else` | Now `…its_holder_and_no_other_job_of_its_user`. The sibling must keep its frame and go on, and the holder's reads must fail. | Unjudged |
+| `build_during_a_cut.py` | It could not be set up, since a first write needs a token. The job now writes once before the cut. | Unjudged |
+
 ## Tests that changed when writes to other bytes were kept
 These made a loss by having another node write *beside* an absentee's write, which now loses nothing ([why](overtaken-writes.md)).
 

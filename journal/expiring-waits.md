@@ -9,6 +9,8 @@ This lists the timers of `protocol/vfs` and `protocol/fs` by what follows when t
 |---|---|
 | For the caller of a `chmod`, `link` or truncation, 250 ms (`await_taking`) | No size rises until it has let go of the lock ([K24](bugs/K24-stat-clears-the-last-page.md), `steps.rs`). |
 | An `open` for reading, for a higher size, one try (`prepare_pages`) | It goes on waiting (`steps.rs`). |
+| A mover's turn, 30 s | It goes on waiting (`long_waits.rs`). |
+| The revocation of a loan, 500 ms | It goes on waiting, unless the errand is asleep on a lock, and so has taken its answer in (`long_waits.rs`). |
 | A save, for a stalled thread on another machine, 2 or 12 s (`reach_for_save`) | It waits a minute if no request there may be waiting for it ([K52](bugs/K52-a-save-returns-before-a-size-is-known.md), `steps.rs`). |
 | `df`, for the first sum of the disks, 5 s (`until_space_is_known`) | The call fails ([K26](bugs/K26-df-shows-an-empty-cluster.md)). |
 | A stop, for the keeper's sweep, 5 s | The lease is not given back ([sweep-times.md](sweep-times.md)). |
@@ -25,8 +27,7 @@ In each, whoever is waited for may be waiting for this very answer, or for ever.
 | `reach_for_save`, beside a waiting request or after that minute | K52. |
 | `reach_for_stat`, 10 s | `stat` shows a size that a mapping does not reach, as in K52. |
 | `Vfs::pause`, 250 ms or 4 s, and `await_piece`, 1 s | The pieces of a write in place are saved apart. |
-| `await_following`, 100 ms beside a move here, and a mover's turn, 30 s | `getcwd` is old after the `rename` has returned. |
-| The revocation of a loan, 500 ms | An errand that had merely stalled gives an old name a timeout. |
+| `await_following`, 100 ms beside a move here | `getcwd` is old after the `rename` has returned (W13). Both changes have been made, so neither can fail, and each kernel keeps the locks that the other's move needs until it is answered. |
 | `collect_write_backs`, 2 s behind a truncation, before Linux 6.16 | The stores come with no token, and can be dropped with an error. |
 | `await_holders` and `Padding::evict`, a second together | A stalled reader gets padding for contents. |
 | `make_way`, 250 ms | Dirty pages show old bytes after another machine's `munmap` or truncation. |

@@ -45,7 +45,15 @@ It now waits for 5 ms. An `fsync` through `O_WRONLY` clears the mark, as it alwa
 | That, and every `stat` saves first | Cured | Cured | A commit for each `stat`, and SQLite makes many |
 | **The commit's time, unless one has been shown. A shown time is committed 20 ms later, unless a write has voided it** | At most 20 ms and one save early | Cured | None for a steady writer: 100 writes with a `stat` after each make one commit |
 
-A commit that is over 2 s later than the `stat` bears its true time. Git then looks at the file again, which is harmless, while `make` would have been wrong for good.
+That dated an *output* after an edit which had followed its last write, and during a cut it moved a time that had been shown. So it has been undone, with its 20 ms.
+A save bears the time of its last write, and the manager dates it later if another machine has used the old version since ([W30](bugs/W30-a-save-is-dated-before-it-was-seen.md)).
+The token makes that rare, since a cached read waits for the save. A reader tells the manager of its last read as it gives a token back (`fs/session/uses.rs`).
+A query for Map counts as a read only after the writer's recall, or each waiting reader would misdate the save for which it waits.
+
+**A change of times** (N146) first has the other machines save. To take the Write token for it would drop every reader's pages, and two such calls would wait for each other's commits.
+It costs a call only if the node has neither Write nor the inode's token.
+
+**Left** (W30). A reader that has used its cache, and is away at the save, reports nothing. Withholding the inode's token until a marked file has been read would cure that, at the price of a call for each `stat` of a dead writer's files. It was not built.
 
 ## What failed
 The first version passed 189 of 200 seeds of the simulator, and 183 of 203 ported tests. No seed gave a wrong answer.

@@ -9,7 +9,7 @@ A machine crashed amid three saves. On the trial mount, a `rename` to a free nam
 That mount was designed to refuse only a `rename` that replaces a file (`Manager::drain_for_name`), so that a dead machine's log can be rotated. [W19](W19-half-a-file-under-a-new-name.md) says why the default mount gave that up.
 
 ## Test
-`lab/bugs/scripts/newmount/trial_mount_publishes_a_part.py` is expected to fail.
+`lab/bugs/scripts/newmount/trial_mount_publishes_a_part.py`
 
 ## State
-Open, and no cure has been built. It needs the default mount's search of a tree in the new client. Several tests demand the present behaviour, and the checker excuses no such refusal on that mount, so those must change with it.
+Fixed for the file itself. Its directory can be moved, on purpose ([new-names.md](../new-names.md)).

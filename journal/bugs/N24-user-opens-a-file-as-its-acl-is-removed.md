@@ -19,3 +19,6 @@ If the owner or the group has changed too, the answer is `ESTALE`, and Linux wal
 A check of rights that a change has overtaken gets the new ACL, or else one that is made from the new mode, so that Linux ignores the old mode (`vfs/rights.rs`, `access_acl`).
 The first build gave the ACL that had gone with the old mode, or else `ESTALE`. Linux does not repeat a call on a descriptor, so `larkfs-lab check` met that error 3 times in 113,583 calls.
 A call that cannot be seen in `/proc` still gets the newest ACL.
+
+Linux applies an ACL to the group that it has when the answer comes, which could be the former one. So the kernel is first given the new owner and group. That needs no lock, and no call fails, as one would with `ESTALE`.
+The test is `a_new_acl_is_applied_to_no_former_group`, in the kernel's model.

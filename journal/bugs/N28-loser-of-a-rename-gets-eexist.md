@@ -15,3 +15,5 @@ A name that the kernel had before is not taken from it, since it may be in use.
 
 **Left.** The new mount has the same race, and is not changed.
 `lab/kernel/tests/kernel/steps.rs` shows it there. Two cures were weighed, and neither was built. The default mount's sign is missing, since open gates hide the checks of permissions. `ESTALE` would use up the one retry that Linux makes.
+
+**Since fixed** there too: see [new-names.md](../new-names.md).

@@ -374,8 +374,10 @@ def handoffs():
                 folder = f"{c.dirs[random.choice(nodes)]}/{draft[0]}"
                 random.choice([os.stat, lambda it: os.chmod(it, 0o640), lambda it: os.setxattr(it, "user.a", b"a"), lambda it: Path(it).read_bytes(), *[str] * 4])(f"{folder}/in/draft")
                 answer, old = outcome(ways[draft[2]], folder), folder + ".out" * (draft[2] == "rename further up") + "/old"
-                if draft[2] != "rename over":  # a free name is never refused, and must not let a part replace a saved file
-                    answer = outcome(os.rename, folder + names[draft[2]], old) if answer == "ok" else f"{answer} FOR A FREE NAME"
+                if draft[2] not in ("rename of the directory", "rename further up"):
+                    old = folder + names[draft[2]]
+                else:  # a directory is never refused, and must not let a part replace a saved file
+                    answer = outcome(os.rename, folder + names[draft[2]], old) if answer == "ok" else f"{answer} FOR A DIRECTORY"
                 return answer if answer != "ok" else "whole" if Path(old).read_bytes() == data else "PART"
 
             random.shuffle(drafts)

@@ -7,8 +7,8 @@ use std::time::Duration;
 
 use futures::FutureExt;
 use futures::channel::oneshot;
-use larkfs_base::Instant;
-use larkfs_fs::{Attr, Caller, Capability, Name};
+use larkfs_base::{Ino, Instant};
+use larkfs_fs::{Attr, Caller, Capability, Lineage, Name};
 use larkfs_vfs::{
     Abilities, AttrChange, ErrandId, Fh, Finished, Kernel, KernelCopy, OpenReply, Origin, Protections,
     RenameMode, SystemCall, Vnode,
@@ -254,6 +254,19 @@ impl Kernel for Linux {
 
     fn process_of(&self, thread: u32) -> Option<u32> {
         Some(thread)
+    }
+
+    /// Each thread is a process with no parent, and its descriptors cannot be seen.
+    fn lineage(&self, thread: u32, _: Vec<Ino>) -> Finished<Option<Lineage>> {
+        ready(Some(Lineage { processes: vec![thread], ..Lineage::default() })).boxed_local()
+    }
+
+    fn claim_of(&self, origin: Origin) -> Finished<Option<(Vnode, Name)>> {
+        ready(self.claims.borrow().get(&origin.thread).cloned()).boxed_local()
+    }
+
+    fn awaits_lock(&self, errand: ErrandId) -> bool {
+        self.errands_at_locks.borrow().contains(&errand)
     }
 
     fn protections(&self) -> Protections {

@@ -48,6 +48,9 @@ pub struct Linux {
     pub(crate) rename_lock: RwLock,
     /// Each `FORGET` that has yet to be sent.
     pub(crate) forgets: Rc<RefCell<Vec<(Vnode, u64)>>>,
+    /// The new names of the threads that are in a `rename` which may replace nothing.
+    pub(crate) claims: RefCell<BTreeMap<u32, (Vnode, larkfs_fs::Name)>>,
+    pub(crate) errands_at_locks: RefCell<Vec<ErrandId>>,
     pub(crate) system_calls: RefCell<BTreeMap<u32, SystemCall>>,
     pub(crate) keeper: KeeperState,
     pub(crate) hurried: RefCell<Vec<u32>>,
@@ -88,6 +91,8 @@ impl Linux {
             attr_version: Cell::new(0),
             rename_lock: RwLock::default(),
             forgets,
+            claims: RefCell::default(),
+            errands_at_locks: RefCell::default(),
             system_calls: RefCell::default(),
             keeper: KeeperState::default(),
             hurried: RefCell::default(),

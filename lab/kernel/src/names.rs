@@ -12,6 +12,7 @@ use larkfs_vfs::{Error, Lookup, Result};
 
 use crate::inodes::Inode;
 use crate::linux::{Linux, Thread};
+use crate::stops::BORROWERS;
 
 pub(crate) const SEARCH: u16 = 0o1;
 
@@ -153,6 +154,9 @@ impl Thread {
         if let Some(inode) = &dentry.inode {
             match self.ask_for(dir, name).await {
                 (Ok(Lookup::Found(entry)), asked_at) if entry.vnode == inode.vnode => {
+                    if !entry.timeout.is_zero() {
+                        self.linux.stops.take_step(BORROWERS).await;
+                    }
                     self.take_entry(entry, asked_at).await;
                     dentry.valid_until.set(self.linux.end_of(entry.timeout));
                     return Ok(Some(dentry));
@@ -193,7 +197,9 @@ impl Thread {
         if let Some(dentry) = self.revalidate(dir, name, trust).await? {
             return Ok(dentry);
         }
+        self.linux.errands_at_locks.borrow_mut().extend(self.origin.errand);
         let _locked = dir.lock.shared().await;
+        self.linux.errands_at_locks.borrow_mut().retain(|&it| Some(it) != self.origin.errand);
         self.find_locked(dir, name, trust).await
     }
 

@@ -13,7 +13,7 @@ use crate::files::{File, truncation};
 use crate::inodes::Inode;
 use crate::linux::{Linux, Thread};
 use crate::names::{Dentry, SEARCH, Trust};
-use crate::stops::Stop;
+use crate::stops::{BORROWERS, Stop};
 
 const READ: u16 = 0o4;
 const WRITE: u16 = 0o2;
@@ -31,6 +31,11 @@ pub struct Program {
 }
 
 impl Linux {
+    /// Stops each errand that has been given a name with a timeout, before it takes that in.
+    pub fn stop_borrowers(&self) -> Stop {
+        self.stops.add(BORROWERS, 0)
+    }
+
     pub fn program(self: &Rc<Self>, uid: u32) -> Program {
         let origin = self.thread(uid, SystemCall::Other, None).origin;
         Program { linux: self.clone(), origin, working_directory: None }
@@ -119,6 +124,17 @@ impl Program {
         .await
     }
 
+    /// The end of a check of permissions: the file's ACL, and the group to which the kernel then applies it.
+    pub async fn acl_and_group(&self, path: &str) -> Result<(Bytes, u32)> {
+        self.on_inode(path, async |thread, inode| {
+            thread.check_access(&inode, 0).await?;
+            let name = larkfs_fs::ACCESS_ACL;
+            let acl = thread.ask(async |vfs, origin| vfs.getxattr(origin, inode.vnode, name).await).await?;
+            Ok((acl, inode.attr.get().gid))
+        })
+        .await
+    }
+
     pub async fn read_link(&self, path: &str) -> Result<Bytes> {
         self.on_inode(path, async |thread, link| {
             thread.ask(async |vfs, origin| vfs.readlink(origin, link.vnode).await).await
@@ -134,8 +150,9 @@ impl Program {
             scopeguard::defer!(self.linux.tell(move |vfs| vfs.releasedir(fh)));
             let (mut names, mut offset) = (Vec::new(), 0);
             loop {
-                let read =
-                    thread.ask(async |vfs, _| vfs.readdir(fh, offset, ENTRIES_PER_READDIR, |_| true).await);
+                let read = thread.ask(async |vfs, origin| {
+                    vfs.readdir(origin, fh, offset, ENTRIES_PER_READDIR, |_| true).await
+                });
                 let entries = read.await?;
                 let Some(last) = entries.last() else { return Ok(names) };
                 offset = last.next;
@@ -327,6 +344,11 @@ pub(crate) async fn rename(
     trust: Trust,
 ) -> Result<()> {
     let is_within = |below: &Rc<Inode>, above| below.ancestry().any(|it| Rc::ptr_eq(&it, above));
+    let claims = &thread.linux.claims;
+    if mode == RenameMode::NoReplace {
+        claims.borrow_mut().insert(thread.origin.thread, (new_dir.vnode, new_name.clone()));
+    }
+    scopeguard::defer!(drop(claims.borrow_mut().remove(&thread.origin.thread)));
     let mut locks = Vec::new();
     let (first, second) = if is_within(&dir, &new_dir) { (&new_dir, &dir) } else { (&dir, &new_dir) };
     if !Rc::ptr_eq(first, second) {

@@ -6,6 +6,9 @@ use std::rc::Rc;
 
 use larkfs_host::Signal;
 
+/// It stands for the thread of every errand that is lent a name.
+pub(crate) const BORROWERS: u32 = u32::MAX;
+
 #[derive(Default)]
 pub(crate) struct Stops {
     /// For each thread, how many more steps it may take. `None` once it stands still.

@@ -194,7 +194,7 @@ def an_unlock_saves_what_other_programs_of_its_user_have_written(a, b, *_):
 
 
 @root_scenario
-def a_lost_lock_stops_the_changes_of_its_user_and_of_nobody_else(a, b, *_):
+def a_lost_lock_stops_its_holder_and_no_other_job_of_its_user(a, b, *_):
     a.chmod(0o777)
     changes = ["Path('data').write_text('late')", "os.unlink('data')", "os.rename('data', 'moved')", "os.mkdir('new')"]
     changes += ["os.truncate('data', 0)", "os.pwrite(data, b'late', 0), os.fsync(data)"]
@@ -204,14 +204,19 @@ def a_lost_lock_stops_the_changes_of_its_user_and_of_nobody_else(a, b, *_):
             holder.does("Path('data').write_text('old')")
             for program in holder, sibling:
                 program.does("data = os.open('data', O_RDWR)", "os.read(data, 3)")
+            sibling.does("frame = os.open('frame', O_WRONLY | O_CREAT)")
+            sibling.does("os.write(frame, b'fr'), os.write(frame, b'ame')")
             with down(1, by=by), opened(a / "lock") as rival:
                 fcntl.flock(rival, fcntl.LOCK_EX)
                 save(a / "data", b"new")
-            for program in holder, sibling:
-                program.gets(b"new", "os.pread(data, 9, 0)", "Path('data').read_bytes()")
-            for program in holder, sibling:
-                program.gets("EIO", *changes)
-            colleague.does("Path('other').write_text('fine')", "os.unlink('other')")
+            reads = "os.pread(data, 9, 0)", "Path('data').read_bytes()"
+            sibling.gets(b"new", *reads)
+            holder.gets("EIO", *reads, *changes)
+            sibling.does("os.close(frame)")
+            equal((a / "frame").read_text(), "frame")
+            sibling.does("os.unlink('frame')")
+            for program in sibling, colleague:
+                program.does("Path('other').write_text('fine')", "os.unlink('other')")
             equal((sorted(os.listdir(a)), (a / "data").read_text()), (["data", "lock"], "new"))
             holder.begins("os.close(lock)"), holder.answer()
             holder.does("fcntl.flock(os.open('lock', O_RDWR), fcntl.LOCK_EX)")
@@ -243,13 +248,18 @@ def an_absent_machine_gives_no_old_answer_but_those_that_linux_gives_unasked(a, 
 
 
 @scenario
-def a_dead_writers_file_can_be_moved_but_replaces_nothing(a, b, c, *_):
+def a_dead_writers_file_gets_no_new_name_but_its_directory_can_be_moved(a, b, c, *_):
     sh("mkdir -p shot/render; printf saved > shot/render/good", a)
     with Actor(b, "frame = os.open('shot/render/frame', O_WRONLY | O_CREAT)") as render:
         render.does("os.write(frame, bytes(9000)), os.write(frame, bytes(9000))")
         with down(1):
             os.rename(a / "shot", a / "final")
     render = c / "final/render"
+    for dir, give_name in itertools.product([a, b, c], [os.rename, os.link]):
+        with fails("EIO"):
+            give_name(dir / "final/render/frame", dir / "final/render/half")
+    with opened(render / "frame") as frame, fails("EIO"):
+        os.fsync(frame)
     os.rename(render / "frame", render / "half")
     for dir in a, b, c:
         with fails("EIO"):

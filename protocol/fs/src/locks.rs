@@ -250,13 +250,15 @@ impl Locks {
                     .of(lock.owner)
                     .is_some_and(|it| it.within(&lock.range).any(|it| it.exclusive));
             let _noted = is_downgrade.then(|| self.note_less(file, lock.owner, |it| it.downgrade(lock)));
+            let stamp = self.session.view().map().version;
             let order = Order::new(ino.shard(), Change::Lock { ino, lock: lock.clone() }, Vec::new());
             let done = self.session.submit(Order { only_under: Some(lease), ..order }).await.outcome?;
             let Done::Locked { displaced } = done else { continue };
             self.session.note_displaced(&displaced);
+            self.session.await_news_of_ends(&displaced).await;
             // A lock goes with the lease that it was taken under, also if that is about to end for an earlier lapse.
             if self.session.view().confirm_lease(lease).await && self.session.lease() == Some(lease) {
-                let holding = Holding::new(lease, handle, user);
+                let holding = Holding { stamp, ..Holding::new(lease, handle, user) };
                 let new = file.locks.borrow_mut().add(holding, lock.clone());
                 self.waits.note_locks(file, lock.owner);
                 return Ok(new);
@@ -294,14 +296,27 @@ impl Locks {
         let files = files.filter(|file| file.ino == locked || user.is_among(&file.buffer.borrow().users()));
         let saves = files.map(async |file| {
             let committed = self.writer.commit_writes(file.ino).await;
-            if let (true, Err(error @ (Error::NoSpace | Error::TooFewNodes))) = (is_going, committed)
-                && file.sharing.get() == Sharing::No
-            {
-                self.session.fence(&file, error);
+            if let Err(error @ (Error::NoSpace | Error::TooFewNodes)) = committed {
+                if file.ino != locked && self.has_only_strangers_writes(&file, locked).await {
+                    return Ok(());
+                }
+                if is_going && file.sharing.get() == Sharing::No {
+                    self.session.fence_but_for_mappings(&file, error).await;
+                }
             }
             committed
         });
         join_all(saves).await.into_iter().collect()
+    }
+
+    /// Whether no program that acts for a lock on `locked` can have made any of the file's unsaved writes. Stores may be anybody's.
+    async fn has_only_strangers_writes(&self, file: &File, locked: Ino) -> bool {
+        self.session.look_into_writers().await;
+        let (users, Some(locked)) = (file.buffer.borrow().users(), self.files.file(locked)) else {
+            return false;
+        };
+        users.iter().all(|it| it.mapped.is_none())
+            && !locked.locks.borrow().all().any(|(_, it)| self.session.any_acts_for(&users, &locked, it))
     }
 
     /// Until the result is dropped, a successor would inherit only what `lessen` leaves. If it asked for more than the manager

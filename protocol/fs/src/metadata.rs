@@ -84,11 +84,7 @@ impl Metadata {
     }
 
     fn counting_writes(&self, file: &File, mut attr: Attr) -> Attr {
-        let host = self.session.host();
-        file.buffer.borrow().count_into(&mut attr, host.wall_clock(), host.now());
-        if file.buffer.borrow().shown_time_is_due_at().is_some() {
-            file.changed.notify();
-        }
+        file.buffer.borrow().count_into(&mut attr);
         attr
     }
 
@@ -169,7 +165,8 @@ impl Metadata {
         }
         // A directory comes with its listing.
         self.session.wait_if_asked(&Token::Listing(ino)).await;
-        let query = || Query::Inode { ino, from: offset.unwrap_or(0), purpose: Purpose::Look };
+        let purpose = if offset.is_some() { Purpose::Read } else { Purpose::Look };
+        let query = || Query::Inode { ino, from: offset.unwrap_or(0), purpose };
         match self.cached_or_asked(Token::Inode(ino), query, || self.session.cached_inode(ino, offset)).await
         {
             Ok(view) => Ok(view),

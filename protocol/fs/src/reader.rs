@@ -108,7 +108,9 @@ impl Reader {
         let opened = self.files.opened(handle)?;
         self.check_snapshot(&opened).await?;
         self.place_appends(opened.file(), offset.saturating_add(len as u64)).await?;
-        self.read_as(Destination::Caller, &opened, offset, len, versions).await
+        let bytes = self.read_as(Destination::Caller, &opened, offset, len, versions).await?;
+        self.session.note_read(opened.file().ino);
+        Ok(bytes)
     }
 
     pub async fn seek(&self, handle: Handle, offset: u64, to: Seek) -> Result<u64> {
@@ -156,8 +158,8 @@ impl Reader {
     /// for those of its snapshot, so it must not read a file that has changed.
     async fn check_snapshot(&self, opened: &OpenFile) -> Result<()> {
         let Some(version) = opened.snapshot.get() else { return Ok(()) };
-        self.session.await_locks(None, &opened.user.into_iter().collect()).await;
-        if !self.session.has_lost_database(opened.user) {
+        self.session.await_locks(None, &opened.mapper().into_iter().collect()).await;
+        if !self.session.has_lost_database(opened.mapper()) {
             opened.snapshot.set(None);
         } else if self.metadata.inode(opened.file().ino, None).await?.attr.version > version {
             return Err(Error::LockLost);

@@ -27,6 +27,7 @@ mod displaced;
 mod fence;
 mod file_tokens;
 mod invalidations;
+mod lineages;
 mod lock_users;
 mod move_turns;
 mod older_askers;
@@ -37,6 +38,7 @@ mod size_notices;
 mod sweep;
 mod token_map;
 mod tokens;
+mod uses;
 
 use std::cell::{Cell, OnceCell, RefCell};
 use std::collections::{BTreeMap, BTreeSet};
@@ -45,7 +47,7 @@ use std::rc::Rc;
 use futures::channel::oneshot;
 use futures::future::Shared;
 use futures::{StreamExt, stream};
-use larkfs_base::{Ino, LeaseId, ShardId};
+use larkfs_base::{Ino, LeaseId, Recent, ShardId, Timestamp};
 use larkfs_host::{Host, Signal};
 use larkfs_map::{HeldLease, View};
 use larkfs_meta::{ListShown, Router, Serial, Token};
@@ -53,6 +55,7 @@ use larkfs_meta::{ListShown, Router, Serial, Token};
 use self::calls::ShardSession;
 pub(crate) use self::calls::{Order, Waiter, inode_in};
 use self::invalidations::PendingInvalidations;
+pub(crate) use self::lineages::Look;
 pub use self::move_turns::MoveTurn;
 pub use self::sweep::MOVES_ANNOUNCED_FOR;
 pub(crate) use self::tokens::Page;
@@ -94,11 +97,14 @@ struct State {
 
     /// Includes every file that has a lock which is lost or in doubt.
     unsure_files: RefCell<BTreeSet<Ino>>,
+    lineages: lineages::Lineages,
     locks_changed: Signal,
     displaced: RefCell<displaced::Displaced>,
     /// Changes to names and attributes, numbered like handles.
     changes_under_way: RefCell<BTreeMap<u64, User>>,
     change_ended: Signal,
+    /// When each file's bytes were last read here.
+    reads: RefCell<Recent<Ino, Timestamp>>,
 }
 
 impl Session {
@@ -106,6 +112,7 @@ impl Session {
         let state = Rc::new(State {
             view: view.clone(),
             files: files.clone(),
+            lineages: lineages::Lineages::new(view.host(), &kernel, files),
             kernel,
             router: Router::new(view),
             run: OnceCell::new(),
@@ -123,6 +130,7 @@ impl Session {
             locks_changed: Signal::default(),
             changes_under_way: RefCell::default(),
             change_ended: Signal::default(),
+            reads: RefCell::default(),
         });
         let session = Session(state);
         let (holder, opener) = (session.clone(), session.clone());

@@ -114,10 +114,6 @@ pub(crate) struct Dates {
 impl Manager {
     /// For a save whose last write was made at `written`. The file's tokens must be back.
     pub(crate) fn date_save(&self, submit: &Submit, ino: Ino, written: Timestamp) -> Dates {
-        // A writer that holds a token has chosen its time with the readers in mind.
-        if submit.handover.is_some() {
-            return Dates { mtime: written, ctime: submit.now };
-        }
         let (uses, writer) = (self.uses.files.borrow().get(&ino).unwrap_or_default(), submit.lease.node);
         let was_read = uses.reads.except(writer).max(uses.postdated) > written;
         let was_seen = was_read || uses.looks.except(writer).max(self.uses.unknown_until.get()) > written;
@@ -133,7 +129,7 @@ impl Manager {
     pub(crate) async fn hear_earlier_readers(self: &Rc<Self>, submit: &Submit, ino: Ino, written: Timestamp) {
         let age = self.present_for(submit).since(written);
         let is_from_earlier_term = age > self.host().now() - self.uses.term_began;
-        if is_from_earlier_term && submit.handover.is_none() {
+        if is_from_earlier_term {
             self.unblocked.wait_until(|| self.roll_called.get()).await;
             let mut readers = self.audience(Token::Inode(ino), submit.lease).await;
             if age >= STAY_ON_ROLL_MIN {

@@ -6,10 +6,11 @@ use std::pin::pin;
 use std::rc::Rc;
 
 use futures::future::{Either, join, join_all, select};
-use larkfs_base::{Ino, LeaseId};
+use larkfs_base::{Ino, LeaseId, Level};
 use larkfs_host::rpc::{Method, Request, Service};
 use larkfs_meta::{
     Done, Entry, Handover, Kind, ListedWriter, Marking, Redirect, Refusal, SaveWrites, Submit, Token,
+    WriteMode,
 };
 use larkfs_shard::{Receipt, Step};
 use serde::{Deserialize, Serialize};
@@ -66,7 +67,12 @@ impl Lingering {
 }
 
 impl Manager {
-    pub(crate) async fn drain_for_open(&self, ino: Ino, opener: LeaseId, may_write: bool) {
+    pub(crate) async fn drain_for_open(
+        &self,
+        ino: Ino,
+        opener: LeaseId,
+        may_write: bool,
+    ) -> Result<(), Redirect> {
         let mut holders = self.lingering.others(ino, opener);
         // Nothing tells which of two nodes' dirty pages is the older, so the opener's stores must meet none. A writer's are
         // saved when the opener's first fill recalls it.
@@ -79,9 +85,18 @@ impl Manager {
             };
             holders.extend(marks.into_iter().filter(has_pages).map(|it| (it, vec![Token::Unsaved(ino)])));
         }
-        if !holders.is_empty() {
-            self.recall(holders).await;
+        // A job that is run again must find its first run's mark ended, or it would not mend the file. So this waits for a
+        // writer that has just died, as the job's first write would. One that is alive answers at once.
+        for (writer, mode) in self.write_tokens.writers(ino) {
+            if may_write && writer != opener && mode == WriteMode::Write {
+                holders.entry(writer).or_insert_with(|| vec![Token::Inode(ino)]);
+            }
         }
+        if holders.is_empty() {
+            return Ok(());
+        }
+        self.recall(holders).await;
+        self.strike_off_absentees().await
     }
 
     /// Returns whether all who answered have saved everything. The `asker` sees to its own writes.
@@ -132,7 +147,7 @@ impl Manager {
         reported.await
     }
 
-    /// Before a file gets a new name. Returns the step that keeps it from replacing another if it lacks writes.
+    /// Before a file gets a new name. Returns the step that keeps it from that if it lacks writes.
     pub(crate) async fn drain_for_name(
         self: &Rc<Self>,
         submit: &Submit,
@@ -147,9 +162,11 @@ impl Manager {
             true => self.clone().drain(ino, asker).await?,
             false => self.router.call(ino.shard(), |complaint| Drain { ino, asker, complaint }).await?,
         };
-        if replaces && !is_saved {
+        if !is_saved {
             return Err(Refusal::WritesLost.into());
         }
-        Ok(replaces.then_some(Step::CheckIsWhole(ino)))
+        // Below that level the asker has looked.
+        let check = self.view.map().allows(Level(8)).then_some(Step::CheckIsAccepted(ino));
+        Ok(if replaces { Some(Step::CheckIsWhole(ino)) } else { check })
     }
 }

@@ -54,7 +54,7 @@ pub enum Handover {
     /// A *parting* commit or truncation, by a node that is giving up [`Token::Map`]. Its kernel may not drop the pages
     /// before this is answered, and nor may another's. So it waits only until the other holders have stopped using theirs.
     Part,
-    /// Before a rename or a link, all holders save their writes. A file that lacks some replaces no other.
+    /// Before a rename or a link, all holders save their writes. A file that lacks some gets no new name.
     Drain,
 }
 

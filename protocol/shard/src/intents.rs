@@ -70,7 +70,7 @@ impl Draft<'_> {
         rehearsal.stamp = self.stamp;
         let subject = rehearsal.take_steps(&steps);
         self.effects = rehearsal.effects;
-        steps.retain(|step| !matches!(step, Step::CheckIsWhole(_)));
+        steps.retain(|step| !matches!(step, Step::CheckIsWhole(_) | Step::CheckIsAccepted(_)));
         let intent = Intent {
             ticket,
             transaction,

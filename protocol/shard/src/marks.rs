@@ -1,7 +1,7 @@
 //! A writer's *mark* on a file, which is there from before its first write until it has saved them all.
 //!
-//! A mark whose lease has left the roll counts as a loss, and a file with a loss replaces no other. No token covers the
-//! marks, so changing them recalls nothing. They need no room either, since a full cluster needs them most.
+//! A mark whose lease has left the roll counts as a loss, and a file with a loss replaces no other. Until an `fsync` has
+//! reported the loss, it gets no new name at all. No token covers the marks, so changing them recalls nothing. They need no room either, since a full cluster needs them most.
 
 use larkfs_base::{Ino, LeaseId};
 use larkfs_meta::{Attr, ListedWriter, LossMark, Marking, Refusal};
@@ -23,6 +23,10 @@ impl State<'_> {
         let writers = self.writers(ino);
         let away = writers.listed.iter().filter(|it| !self.is_on_roll(it.lease)).map(|it| it.mark);
         away.chain(writers.loss).min_by_key(|mark| mark.is_reported)
+    }
+
+    pub fn check_is_accepted(self, ino: Ino) -> Result<(), Refusal> {
+        self.loss_of_writes(ino).is_none_or(|loss| loss.is_reported).then_some(()).ok_or(Refusal::WritesLost)
     }
 
     pub fn check_is_whole(self, ino: Ino) -> Result<(), Refusal> {

@@ -45,6 +45,8 @@ pub enum Step {
         version: u64,
         link: Link,
     },
+    /// Like `CheckIsWhole`, but a loss that an `fsync` has reported does not count. From level 8.
+    CheckIsAccepted(Ino),
 }
 
 impl Step {
@@ -55,6 +57,7 @@ impl Step {
                 Some(ino)
             }
             Step::Vouch(ino, _) | Step::CheckIsWhole(ino) | Step::Revive { ino, .. } => Some(ino),
+            Step::CheckIsAccepted(ino) => Some(ino),
             Step::HoldTree => Some(Ino::ROOT),
             Step::Add(_) => None,
         }
@@ -105,6 +108,7 @@ impl Draft<'_> {
             }
             Step::Vouch(ino, writer) => self.state().check_sole_writer(*ino, *writer)?,
             Step::CheckIsWhole(ino) => self.state().check_is_whole(*ino)?,
+            Step::CheckIsAccepted(ino) => self.state().check_is_accepted(*ino)?,
             Step::Revive { ino, version, link } => self.revive(*ino, *version, link)?,
             Step::HoldTree => self.effects.holds_tree = true,
         }

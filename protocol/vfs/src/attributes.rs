@@ -73,10 +73,12 @@ impl Vfs {
         if attr.kind == Kind::Directory && self.is_stranded(&attr) {
             return Err(Error::STALE);
         }
+        self.check_sight_at_gate(origin, &attr, fh).await?;
         self.settling.check_rights_are_sure(vnode)?;
         fh.map_or(Ok(()), |fh| self.check_readable(fh.handle()))?;
         let is_current = self.vnodes.with(vnode, |known| known.role == Role::Current)
-            && !self.has_unreadable_handle(vnode);
+            && !self.has_unreadable_handle(vnode)
+            && !self.client.may_mislead(attr.stamps.attributes);
         let may_keep = self.show(vnode, &attr)
             && is_current
             && (attr.kind != Kind::Directory || attr.nlink > 0 && !self.sent_back.is_expected_in(vnode))
@@ -175,6 +177,9 @@ impl Vfs {
         let changed = async {
             if set.size.is_some() {
                 self.executables.check(vnode, Use::Writing)?;
+                if let Some(fh) = change.fh {
+                    self.client.note_author(fh.handle(), origin.thread).await;
+                }
                 return self.truncate(origin, vnode, change.fh, set).await;
             }
             let attr = self.client_for(origin, &[], Some(vnode)).await?.setattr(vnode.ino(), set).await?;
@@ -275,8 +280,16 @@ impl Vfs {
         let is_program =
             async || Ok::<_, Error>(name == ACCESS_ACL && has_set_ids(&self.client.peek(vnode.ino()).await?));
         let was_program = is_program().await?;
-        self.in_safe_hands(vnode, self.client.on_behalf_of(caller).setxattr(vnode.ino(), name, value, mode))
-            .await?;
+        self.in_safe_hands(
+            vnode,
+            self.client.on_behalf_of(caller).in_thread(origin.thread).setxattr(
+                vnode.ino(),
+                name,
+                value,
+                mode,
+            ),
+        )
+        .await?;
         if was_program != is_program().await? {
             self.client
                 .setattr(vnode.ino(), SetAttr { flips_special_bits: true, ..SetAttr::default() })

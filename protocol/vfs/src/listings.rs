@@ -51,12 +51,16 @@ impl Vfs {
     /// Up to `limit` entries, for as long as each `fits` after those before it. None means the end.
     pub async fn readdir(
         &self,
+        origin: Origin,
         fh: Fh,
         offset: u64,
         limit: usize,
         mut fits: impl FnMut(&DirEntry) -> bool,
     ) -> Result<Vec<DirEntry>> {
         let mut entries = self.client.readdir(fh.handle(), offset, limit).await?;
+        if let Some(dir) = self.handles.vnode(fh) {
+            self.check_sight_of_contents(origin, dir).await?;
+        }
         entries.truncate(entries.iter().take_while(|it| fits(it)).count());
         // The node may end before this reply has reached the kernel.
         self.bookmarks.keep_only(fh, Some(offset));

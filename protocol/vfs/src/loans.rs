@@ -5,7 +5,7 @@
 //! reached only through its directory's gate. That stays shut from the loss of a name's token until the loan is revoked.
 
 use std::cell::{Cell, RefCell};
-use std::collections::{BTreeMap, BTreeSet, VecDeque};
+use std::collections::{BTreeMap, VecDeque};
 use std::ops::RangeInclusive;
 use std::rc::Rc;
 use std::time::Duration;
@@ -14,10 +14,9 @@ use larkfs_base::Instant;
 use larkfs_host::{Signal, Work};
 
 use crate::errands::Errand;
-use crate::ids::Vnode;
+use crate::ids::{ErrandId, Vnode};
 use crate::notes::Noted;
 use crate::pages::STUCK_AFTER;
-use crate::settling::PATIENCE;
 use crate::vfs::Vfs;
 use crate::vnodes::{Known, Place, Role};
 
@@ -36,7 +35,7 @@ pub(crate) struct Loans {
     /// The first is being lent, or will be at its time.
     waiting: RefCell<VecDeque<(Vnode, Instant)>>,
     /// Those whose errand has been given a timeout, and may not have taken it in.
-    in_transit: RefCell<BTreeSet<Vnode>>,
+    in_transit: RefCell<BTreeMap<Vnode, ErrandId>>,
     /// How many loans are being revoked in each directory.
     revoking: RefCell<BTreeMap<Vnode, usize>>,
     /// Whether those of an earlier process are, in whichever directories.
@@ -108,7 +107,7 @@ impl Vfs {
             self.kernel.walk(errand, from, &path).await;
         }
         self.vnodes.get(vnode, |known| known.sightings = 0);
-        let was_given_timeout = self.loans.in_transit.borrow_mut().remove(&vnode);
+        let was_given_timeout = self.loans.in_transit.borrow_mut().remove(&vnode).is_some();
         self.loans.changed.notify();
         let is_lent =
             |known: &mut Known| known.place().is_some_and(|it| self.loans.lent.borrow().contains_key(it));
@@ -118,7 +117,7 @@ impl Vfs {
     }
 
     /// The timeout for the answer to [`Errand::Lend`], which has found the vnode at this place.
-    pub(crate) fn grant_loan(&self, place: &Place, vnode: Vnode) -> Duration {
+    pub(crate) fn grant_loan(&self, errand: ErrandId, place: &Place, vnode: Vnode) -> Duration {
         let may_lend = self.client.cached_entry(place.dir.ino(), &place.name) == Some(vnode.ino())
             && self.vnodes.with(vnode, |known| only_place(known) == Some(place))
             && place.dir.alias() == 0
@@ -133,7 +132,7 @@ impl Vfs {
             self.lapses.note_lent(vnode, Some(place));
         }
         self.loans.lent.borrow_mut().insert(place.clone(), (vnode, self.host.now() + LOAN));
-        self.loans.in_transit.borrow_mut().insert(vnode);
+        self.loans.in_transit.borrow_mut().insert(vnode, errand);
         LOAN
     }
 
@@ -191,9 +190,13 @@ impl Vfs {
         let vfs = self.shared();
         self.host.spawn(async move {
             let Loans { in_transit, revoking, changed, .. } = &vfs.loans;
-            // An errand that takes longer has thrown its answer away, and waits for the lock of somebody at this gate.
-            let have_arrived = || !vnodes.iter().any(|vnode| in_transit.borrow().contains(vnode));
-            let _ = vfs.host.timeout(2 * PATIENCE, changed.wait_until(have_arrived)).await;
+            // An errand that has thrown its answer away may wait for the lock of somebody at this gate.
+            let has_arrived =
+                |vnode| in_transit.borrow().get(vnode).is_none_or(|&it| vfs.kernel.awaits_lock(it));
+            let are_back = || !vnodes.iter().any(|vnode| in_transit.borrow().contains_key(vnode));
+            while vfs.host.timeout(STUCK_AFTER, changed.wait_until(are_back)).await.is_err()
+                && !vnodes.iter().all(has_arrived)
+            {}
             vfs.kernel.expire_names(vnodes).await;
             let mut revoking = revoking.borrow_mut();
             dirs.into_iter().for_each(|dir| *revoking.entry(dir).or_default() -= 1);

@@ -18,7 +18,7 @@ const LOCKED: larkfs_fs::Error = larkfs_fs::Error::Refused(Refusal::Locked);
 impl Vfs {
     /// `SETLK`.
     pub async fn try_lock(&self, origin: Origin, fh: Fh, lock: Lock) -> Result<()> {
-        self.client.as_user(origin.uid).lock(fh.handle(), lock, false).await?;
+        self.client_of(origin).lock(fh.handle(), lock, false).await?;
         self.await_true_sizes().await;
         Ok(())
     }
@@ -32,7 +32,7 @@ impl Vfs {
         lock: Lock,
         signal: impl Future<Output = ()>,
     ) -> Result<()> {
-        let (client, handle) = (self.client.as_user(origin.uid), fh.handle());
+        let (client, handle) = (self.client_of(origin), fh.handle());
         let (account, mut signal) = (client.as_user(self.kernel.account(origin.uid)), pin!(signal));
         loop {
             match client.try_lock(handle, lock.clone()).await {
@@ -66,8 +66,11 @@ impl Vfs {
         Ok(self.client.unlock(fh.handle(), owner, range).await?)
     }
 
-    /// `GETLK`. Returns a lock that is in the way.
-    pub async fn test_lock(&self, _: Origin, fh: Fh, lock: Lock) -> Result<Option<Lock>> {
+    /// `GETLK`. Returns a lock that is in the way. An errand is told which handle it has, as that lock's first byte.
+    pub async fn test_lock(&self, origin: Origin, fh: Fh, lock: Lock) -> Result<Option<Lock>> {
+        if origin.errand.is_some() {
+            return Ok(Some(Lock { range: fh.0..u64::MAX, exclusive: true, pid: 0, ..lock }));
+        }
         Ok(self.client.test_lock(fh.handle(), lock).await?.map(|(_, lock)| lock))
     }
 }

@@ -8,6 +8,7 @@ use std::cell::RefCell;
 use std::collections::BTreeMap;
 use std::time::Duration;
 
+use futures::future::OptionFuture;
 use larkfs_base::{Ino, Instant};
 use larkfs_fs::MoveTurn;
 
@@ -19,8 +20,6 @@ use crate::types::Origin;
 use crate::vfs::Vfs;
 use crate::vnodes::Place;
 
-/// A mover then goes ahead without its turn. A dead holder has lost its own long before, so this one waits for a shard that is down.
-const WAIT_MAX: Duration = Duration::from_secs(30);
 /// A second try may fail inside the kernel, which does not say so. Its thread is then seen to have left `rename`.
 const RETURN_LOOK_INTERVAL: Duration = Duration::from_millis(100);
 /// For a thread that never sleeps, and so cannot be seen, or that has gone on to other renames.
@@ -91,10 +90,7 @@ impl Vfs {
 
     /// Waits for the turn, unless somebody who comes first may need the caller's locks.
     async fn is_in_the_way_before(&self, turn: &MoveTurn) -> bool {
-        let give_up_at = self.host.now() + WAIT_MAX;
-        while self.host.timeout(STANDOFF_LOOK_INTERVAL, turn.come()).await.is_err()
-            && self.host.now() < give_up_at
-        {
+        while self.host.timeout(STANDOFF_LOOK_INTERVAL, turn.come()).await.is_err() {
             if self.moves.is_any_awaited() || self.sent_back.0.borrow().values().any(|it| it.turn.is_some()) {
                 return true;
             }
@@ -109,7 +105,7 @@ impl Vfs {
         self.sent_back.0.borrow_mut().insert(thread, mover);
         self.gates.shut(from.dir..=from.dir);
         self.host.spawn(async move {
-            let _or_it_goes_ahead = vfs.host.timeout(WAIT_MAX, come).await;
+            come.await;
             let all = &vfs.sent_back.0;
             let is_expected = || all.borrow().get(&thread).is_some_and(|it| it.sent_at == sent_at);
             let second_try = async {
@@ -128,10 +124,8 @@ impl Vfs {
 
     /// For a request that may be the first of a second try, whose caller then has no lock.
     pub(crate) async fn await_turn(&self, origin: Origin) {
-        let wait = |it: &Mover| Some((it.sent_at + WAIT_MAX, it.turn.as_ref()?.come()));
-        let Some((until, come)) = self.sent_back.0.borrow().get(&origin.thread).and_then(wait) else {
-            return;
-        };
-        let _or_it_goes_ahead = self.host.until(until, come).await;
+        let come =
+            self.sent_back.0.borrow().get(&origin.thread).and_then(|it| Some(it.turn.as_ref()?.come()));
+        OptionFuture::from(come).await;
     }
 }

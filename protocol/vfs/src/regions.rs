@@ -38,7 +38,7 @@ impl Vfs {
     ) -> Result<()> {
         if self.vnodes.with(vnode, |it| it.place().is_some_and(|it| it.name.as_bytes() == Lock::REGION_NAME))
         {
-            let client = self.client.as_user(origin.uid);
+            let client = self.client_of(origin);
             Box::pin(client.join_region(handle, is_creator)).await.inspect_err(|_| {
                 let noted = self.lapses.notes.write(&Note::RefusedRegion(vnode, origin.thread));
                 self.refused_regions.add(vnode, origin.thread, noted)
@@ -52,7 +52,7 @@ impl Vfs {
         let refused =
             || self.refused_regions.0.borrow().iter().find(|it| it.0 == origin.thread).map(|it| it.1);
         let Some(region) = name.starts_with(b"__db.").then(refused).flatten() else { return Ok(()) };
-        let client = self.client.as_user(origin.uid);
+        let client = self.client_of(origin);
         let handle = match Box::pin(client.open(region, Access::Read)).await.map_err(Error::from) {
             Err(Error::STALE) => return Ok(()),
             opened => opened?,

@@ -12,6 +12,7 @@
 use std::cell::RefCell;
 use std::collections::BTreeMap;
 use std::rc::Rc;
+use std::time::Duration;
 
 use larkfs_base::Ino;
 use larkfs_fs::{Attr, Kind};
@@ -25,6 +26,7 @@ use crate::vfs::Vfs;
 use crate::vnodes::{Place, Role};
 
 const THREADS_MAX: usize = 4096;
+const CLAIM_LOOK_TIME_MAX: Duration = Duration::from_secs(2);
 
 /// One lookup, with the vnode that it gave and that one's [`Attr::rights_version`].
 #[derive(Clone)]
@@ -172,6 +174,15 @@ impl Vfs {
             }
         }
         false
+    }
+
+    /// Whether this is the new name of a `rename` that may replace nothing. If the caller's own source has been moved here
+    /// since it was found, Linux would say `EEXIST`, though the two names never existed at once. So the name is said to be
+    /// absent, and the manager judges.
+    pub(crate) async fn is_to_be_claimed(&self, origin: Origin, place: &Place) -> bool {
+        // The errand walks a path, and may need a lock that the caller has.
+        let claim = self.host.timeout(CLAIM_LOOK_TIME_MAX, self.kernel.claim_of(origin)).await;
+        claim.ok().flatten().is_some_and(|(dir, name)| (dir.ino(), &name) == (place.dir.ino(), &place.name))
     }
 
     pub(crate) fn is_double(&self, vnode: Vnode) -> bool {

@@ -47,7 +47,7 @@ impl Vfs {
         dirs: &[Vnode],
         subject: Option<Vnode>,
     ) -> Result<Client> {
-        Ok(self.client.on_behalf_of(self.identify(origin, dirs, subject).await?))
+        Ok(self.client.on_behalf_of(self.identify(origin, dirs, subject).await?).in_thread(origin.thread))
     }
 
     /// For a change that has failed or been given up. In the second case it may yet be made.
@@ -96,6 +96,12 @@ impl Vfs {
     pub(crate) async fn access_acl(&self, origin: Origin, vnode: Vnode) -> Result<Option<Bytes>> {
         let checked = self.vnodes.with(vnode, |known| known.rights);
         let (attr, acl) = self.client.attr_and_acl(vnode.ino()).await?;
+        // It applies the ACL to the owner and the group that it has once it is answered.
+        let has_other_owners = |(_, uid, gid)| (uid, gid) != (attr.uid, attr.gid);
+        if acl.is_some() && checked.is_some_and(has_other_owners) {
+            self.settle(vnode, &attr).await;
+            self.settling.check_rights_are_sure(vnode)?;
+        }
         if acl.is_some()
             || checked.is_none_or(|it| it == rights_of(&attr))
             || matches!(

@@ -165,6 +165,7 @@ impl Vfs {
             )
         });
         let _held = flags.direct.then(|| pages.writing.strays.hold_safely());
+        self.client.note_author(fh.handle(), origin.thread).await;
         let unanswered = scopeguard::guard((), |()| self.host.spawn(pages.sweep(aim.clone())));
         let old_end =
             pages.writing.former_ends.lowest().unwrap_or(u64::MAX).min(*self.kernel_sizes(vnode).start());
@@ -391,7 +392,7 @@ impl Vfs {
 
     /// Comes with each `close`. Also lets go of the `fcntl` locks that `lock_owner` has on the file.
     pub async fn flush(&self, origin: Origin, vnode: Vnode, fh: Fh, lock_owner: u64) -> Result<()> {
-        let Some(pages) = self.pages.of(vnode).filter(|_| fh != Fh::OF_ERRANDS) else { return Ok(()) };
+        let Some(pages) = self.pages.of(vnode).filter(|_| origin.errand.is_none()) else { return Ok(()) };
         self.note_close(&pages, fh);
         pages.writing.closes.note(fh, origin.thread);
         pages.writing.contest.end();

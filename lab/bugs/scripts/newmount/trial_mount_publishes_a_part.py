@@ -1,5 +1,5 @@
-"""A default machine dies amid three saves. A trial machine renames one to a free name, links one, and moves the third's
-directory. Each must be refused (P7d)."""
+"""A machine dies amid three saves. Another renames one to a free name, and links one. Each must be refused (P7).
+It must be able to move the third's directory, and must then be refused a new name for that file too."""
 
 import os
 import signal
@@ -17,9 +17,10 @@ def case(cluster):
     writer("[(os.write(it, b'head'), os.fsync(it)) for it in files]")
     assert writer("[os.write(it, b'tail') for it in files]") == [4] * 3
     os.killpg(cluster.processes[0].pid, signal.SIGKILL)
-    ways = [(os.rename, "a.tmp", "a"), (os.link, "b.tmp", "b"), (os.rename, "wip", "final")]
-    say("rename, link and move give", [attempt(call, second / old, second / new) for call, old, new in ways])
-    say("a default machine reads", found := [attempt((third / it).read_bytes) for it in ("a", "b", "final/c")])
+    os.rename(second / "wip", second / "final")
+    ways = [(os.rename, "a.tmp", "a"), (os.link, "b.tmp", "b"), (os.rename, "final/c", "final/d")]
+    say("the new names give", [attempt(call, second / old, second / new) for call, old, new in ways])
+    say("a third machine reads", found := [attempt((third / it).read_bytes) for it in ("a", "b", "final/d")])
     return b"head" in found
 
 

@@ -8,11 +8,12 @@ from pathlib import Path
 from common import run, say
 from studio import cut_off, folder, judge, start_python, tell
 
-# The mapping keeps the machine on the file's list of writers, so that it accepts the write during the cut.
+# The first write gets the machine its token, so that it accepts the second during the cut.
 JOB = """
 import mmap, os, sys
 scene = os.open(sys.argv[1], os.O_RDWR)
 pages = mmap.mmap(scene, 0)
+os.pwrite(scene, pages[:], 0)
 print(pages[:].decode()), input()
 os.write(scene, b"new")
 print("written"), input()

@@ -1,6 +1,7 @@
 """A machine dies with half of each frame unsaved. Another moves them with `shutil.move`, which falls back on a copy.
 
 Exits 1 if a part gets the new name, if the version that had that name is harmed, or if an original is removed.
+A directory with such a frame is moved, and its frame must be refused all the same.
 """
 
 import contextlib
@@ -26,7 +27,8 @@ def case(cluster):
     for draft in drafts:
         os.write(draft, WHOLE[10:])
     os.killpg(cluster.processes[4].pid, signal.SIGKILL)
-    for name in ["free", "taken", "shot"]:
+    shutil.move(there / "shot", there / "final")
+    for name in ["free", "taken", "final/frame"]:
         with contextlib.suppress(OSError):
             shutil.move(there / name, there / f"{name}.done")
     found = {str(path.relative_to(there)): path.read_bytes() for path in there.rglob("*") if path.is_file()}

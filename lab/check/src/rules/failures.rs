@@ -42,7 +42,7 @@ pub(super) fn check(history: &History, writes: &Writes, report: &mut Report) {
                     && (tells_of_dropped_writes(fault) || is_bus_error(fault))
                     && overtaken::excuses(history, event) => {}
             Some(Reply::Failed(fault))
-                if !is_new_mount && is_io_error(fault) && noisy_doors::refuses_a_link(history, event) => {}
+                if is_io_error(fault) && noisy_doors::refuses_a_link(history, event) => {}
             Some(Reply::Failed(fault))
                 if is_io_error(fault) && noisy_doors::was_overtaken(history, event) => {}
             Some(Reply::Failed(fault)) if is_new_mount && held_copies::excuses(history, event, fault) => {}
@@ -161,10 +161,7 @@ pub(super) fn claims_a_blank_scene(history: &History, event: &Event) -> bool {
 /// A blank scene is created in place, and dropped with no `close`. If its node goes just then, nobody knows whether it was
 /// written, so it cannot be moved: for good after a crash, and otherwise until that node is back.
 fn refuses_a_file_left_open(history: &History, failed: &Event, fault: &Fault) -> bool {
-    let Call::Move { from, replace } = failed.call else { return false };
-    if history.new_mounts.contains(&failed.node) && !replace {
-        return false;
-    }
+    let Call::Move { from, .. } = failed.call else { return false };
     let is_blank = |event: &&Event| {
         matches!(event.call, Call::Publish { to, mark: Mark::BLANK, .. } if to.pair == from.pair)
             && event.began <= failed.ended
@@ -182,10 +179,9 @@ fn refuses_a_file_left_open(history: &History, failed: &Event, fault: &Fault) ->
 }
 
 /// B9. A scene that is held open `O_RDWR` gets pages when its node reads it, and a mapping of those could be stored to unseen.
-/// If its node then goes, it replaces no other. The default mount moves it to no free name either.
+/// If its node then goes, it gets no new name.
 fn refuses_a_file_with_pages(history: &History, failed: &Event, fault: &Fault) -> bool {
     let Call::Move { from, replace } = failed.call else { return false };
-    let is_new_mount = |node| history.new_mounts.contains(&node);
     let had_pages = |outage: &Outage| {
         let events = || {
             let end = outage.until.min(failed.ended);
@@ -211,7 +207,7 @@ fn refuses_a_file_with_pages(history: &History, failed: &Event, fault: &Fault) -
         && history
             .outages
             .iter()
-            .filter(|it| replace || is_new_mount(it.node) && !is_new_mount(failed.node))
+            .filter(|it| replace || history.new_mounts.contains(&it.node))
             .any(|it| it.from <= failed.ended && may_hide_writes_from(it, failed) && had_pages(it))
 }
 

@@ -744,7 +744,11 @@ fn a_scene_may_be_held_back_only_if_its_node_went_with_it_open_and_read() {
     assert!(!is_excused(&[hold()]) && !is_excused(&[load()]) && !is_excused(&[hold(), reread(1)]));
     assert!(!is_excused(&[hold(), reread(DOOMED), (DOOMED, Call::let_go_of(A), DONE)]));
     let to_free_name = |new_mounts| is_move_excused(&[hold(), reread(DOOMED)], false, new_mounts);
-    assert_eq!([vec![DOOMED], vec![0, DOOMED], Vec::new()].map(to_free_name), [true, false, false]);
+    assert_eq!(
+        [vec![DOOMED], vec![0, DOOMED], vec![0], Vec::new()].map(to_free_name),
+        [true, true, false, false]
+    );
+    assert!(!is_move_excused(&[hold()], false, vec![0, DOOMED]));
 }
 
 #[test]

@@ -7,6 +7,7 @@ mod ends;
 mod handles;
 mod holes;
 mod loads;
+mod long_waits;
 mod names;
 mod order;
 mod quotas;

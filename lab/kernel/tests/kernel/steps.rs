@@ -226,7 +226,7 @@ fn so_does_one_beside_a_move_of_another_directory() {
     move_beside_a_rename(true)
 }
 
-#[larkfs_bugs::open(N28, "the loser's error")]
+/// N28.
 #[test]
 fn the_loser_of_two_equal_renames_finds_no_source() {
     at_each_step(|scene @ &Scene { there, .. }| {

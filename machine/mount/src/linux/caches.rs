@@ -2,6 +2,7 @@
 //!
 //! All but [`expire`] can wait for the node, and so are made by errands.
 
+use std::ffi::CStr;
 use std::io::{self, IoSlice};
 use std::num::NonZero;
 use std::ops::Range;
@@ -88,18 +89,23 @@ pub fn walk(dir: Vnode, path: &[u8]) -> io::Result<OwnedFd> {
     Ok(openat2(open(dir, OFlags::PATH)?, path, flags, Mode::empty(), ResolveFlags::NO_SYMLINKS)?)
 }
 
-#[expect(unsafe_code)]
 pub fn parent_of(dir: Vnode) -> Option<Vnode> {
-    let (dir, mut handle, mut mount) = (open(dir, OFlags::PATH).ok()?, [12u32, 0, 0, 0, 0], 0);
+    vnode_at(&open(dir, OFlags::PATH).ok()?, c"..")
+}
+
+/// An empty `path` stands for `dir` itself.
+#[expect(unsafe_code)]
+pub fn vnode_at(dir: &OwnedFd, path: &CStr) -> Option<Vnode> {
+    let (mut handle, mut mount) = ([12u32, 0, 0, 0, 0], 0);
     // SAFETY: the handle is as long as it says.
     let status = unsafe {
         libc::syscall(
             libc::SYS_name_to_handle_at,
             dir.as_raw_fd(),
-            c"..".as_ptr(),
+            path.as_ptr(),
             handle.as_mut_ptr(),
             &raw mut mount,
-            0,
+            libc::AT_EMPTY_PATH,
         )
     };
     (status == 0).then(|| Vnode(u64::from(handle[2]) << 32 | u64::from(handle[3])))

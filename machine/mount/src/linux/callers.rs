@@ -124,6 +124,17 @@ pub fn process_of(thread: u32) -> Option<u32> {
     numbers(read(thread, "status")?.lines().find_map(|line| line.strip_prefix("Tgid:"))?).next()
 }
 
+/// The fields of a thread's `stat` that follow its name, which may have any characters. The first is its state.
+pub fn stat_fields(thread: u32) -> Option<Vec<String>> {
+    Some(read(thread, "stat")?.rsplit_once(')')?.1.split_whitespace().map(str::to_owned).collect())
+}
+
+pub fn awaits_lock(thread: u32) -> bool {
+    let is_deep_asleep =
+        || stat_fields(thread).is_some_and(|it| it.first().is_some_and(|state| state == "D"));
+    read(thread, "wchan").is_some_and(|place| place != "request_wait_answer") && is_deep_asleep()
+}
+
 /// Whether the caller has the capability over every file.
 pub fn is_capable(origin: Origin, capability: CapabilitySet) -> bool {
     Credentials::of(origin)

@@ -140,6 +140,10 @@ impl Errands {
         self.state().running.get(&thread).copied()
     }
 
+    pub(super) fn thread_of(&self, errand: ErrandId) -> Option<u32> {
+        self.state().running.iter().find(|it| *it.1 == errand).map(|(&thread, _)| thread)
+    }
+
     /// `open_by_handle_at` finds the mount by the working directory. Entering that fails for as long as the keeper refuses calls.
     fn work_in(&self, root: RawFd) {
         self.state().running.insert(this_thread(), ErrandId::OTHER);

@@ -18,6 +18,8 @@ pub(super) enum Line {
     Raises(Vnode),
     Refreshes(Vnode),
     Touches(Vnode),
+    /// At programs, which can have any number of descriptors.
+    Looks,
     /// These end by themselves, or nobody repeats them before they have.
     Others,
 }

@@ -1,34 +1,28 @@
 //! A program that gives a file a new name takes it to be whole. So this node first saves its writes to the file, or tells
 //! the manager that it has lost some. The manager has the other nodes do the same, and then judges.
 
-use std::cell::RefCell;
-use std::collections::VecDeque;
 use std::rc::Rc;
-use std::time::Duration;
 
 use futures::future::join_all;
-use larkfs_base::{Ino, Instant};
+use larkfs_base::{Ino, Level};
 use larkfs_meta::{Entry, Kind, Name};
 
 use super::Changes;
 use crate::files::OpenFile;
 use crate::{Error, Result};
 
-const REFUSALS_MAX: usize = 64;
-/// A program that copies when its `rename` fails has begun to by then.
-const REFUSAL_AGE_MAX: Duration = Duration::from_secs(10);
-
-/// The renames that have lately been refused here because their files lacked writes.
-#[derive(Default)]
-pub(super) struct RefusedRenames(RefCell<VecDeque<RefusedRename>>);
-
-struct RefusedRename {
-    part: Ino,
-    saved: Ino,
-    at: Instant,
-}
-
 impl Changes {
+    /// After a lapse, this node's own mark counts as a loss until it has been renewed or cleared.
+    pub(super) async fn despite_lapses<T>(&self, give_name: impl AsyncFn() -> Result<T>) -> Result<T> {
+        loop {
+            let lease = self.session.wait_for_lease().await.id;
+            let outcome = give_name().await;
+            if !matches!(outcome, Err(Error::WritesLost)) || self.session.lease() == Some(lease) {
+                return outcome;
+            }
+        }
+    }
+
     pub(super) async fn vouch_for_name(&self, dir: Ino, name: &Name) -> Result<()> {
         // The `rename` itself says what is wrong with a name.
         match self.found_at(dir, name).await {
@@ -46,6 +40,17 @@ impl Changes {
     }
 
     pub(super) async fn vouch_for_file(&self, ino: Ino) -> Result<()> {
+        self.save_own_writes(ino).await?;
+        // Until then, managers refuse only a name that another file has.
+        if !self.session.view().map().allows(Level(8))
+            && self.writer.gather_writes(ino).await.is_ok_and(|loss| loss.is_some_and(|it| !it.is_reported))
+        {
+            return Err(Error::WritesLost);
+        }
+        Ok(())
+    }
+
+    async fn save_own_writes(&self, ino: Ino) -> Result<()> {
         let Some(file) = self.files.file(ino) else { return Ok(()) };
         file.end_write();
         self.writer.drop_written_pages(&file).await;
@@ -62,34 +67,7 @@ impl Changes {
         Ok(())
     }
 
-    pub(super) async fn note_refused_rename(&self, from: (Ino, &Name), to: (Ino, &Name)) {
-        if let Some((part, saved)) = self.found_at(from.0, from.1).await.zip(self.found_at(to.0, to.1).await)
-        {
-            tracing::warn!(
-                file = ?String::from_utf8_lossy(from.1.as_bytes()),
-                "a file replaces no other, because it may lack writes; make it again, or accept it with `touch`"
-            );
-            let mut refused = self.refused_renames.0.borrow_mut();
-            refused.push_front(RefusedRename {
-                part: part.ino,
-                saved: saved.ino,
-                at: self.session.host().now(),
-            });
-            refused.truncate(REFUSALS_MAX);
-        }
-    }
-
-    /// When its `rename` fails, Python's `shutil.move` opens the one file, empties the other, and copies.
-    pub(super) fn check_may_empty(&self, ino: Ino) -> Result<()> {
-        let is_copying = |it: &RefusedRename| {
-            it.saved == ino
-                && self.session.host().now() - it.at < REFUSAL_AGE_MAX
-                && self.files.is_read(it.part)
-        };
-        if self.refused_renames.0.borrow().iter().any(is_copying) { Err(Error::WritesLost) } else { Ok(()) }
-    }
-
-    async fn found_at(&self, dir: Ino, name: &Name) -> Option<Entry> {
+    pub(super) async fn found_at(&self, dir: Ino, name: &Name) -> Option<Entry> {
         self.metadata.entry(dir, name).await.ok()?.0
     }
 }

@@ -17,7 +17,9 @@ impl Client {
     /// A directory has no `access`.
     pub fn inherit_handle(&self, handle: Handle, ino: Ino, access: Option<Access>) {
         self.parts.files.reserve_handle(handle);
-        let Some(access) = access else { return self.parts.listings.add_handle(handle, ino, self.user().0) };
+        let Some(access) = access else {
+            return self.parts.listings.add_handle(handle, ino, self.user().uid);
+        };
         let open = self.parts.files.count_open(ino);
         open.file.has_pages.set(true);
         let reading = Reading::new(&open.file);
@@ -48,8 +50,11 @@ impl Client {
                 } => {
                     // Otherwise it was being given up.
                     let Ok(opened) = files.opened(handle) else { continue };
-                    let holding =
-                        Holding { is_lost, has_dropped_writes, ..Holding::new(lease, handle, User(uid)) };
+                    let holding = Holding {
+                        is_lost,
+                        has_dropped_writes,
+                        ..Holding::new(lease, handle, User::new(uid))
+                    };
                     let lock = Lock { owner, range: range.0..range.1, exclusive: !is_shared, pid };
                     opened.locker.set(Some(owner));
                     opened.file().locks.borrow_mut().add(holding, lock);

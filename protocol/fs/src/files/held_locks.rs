@@ -58,6 +58,9 @@ pub(crate) struct Holding {
     /// The last handle that the owner locked through.
     pub handle: Handle,
     pub user: User,
+    /// A version of the map from while they were held. Whatever a later holder changes has a later
+    /// [stamp](larkfs_meta::Stamps).
+    pub stamp: u64,
     /// No two of them overlap.
     pub locks: Vec<Lock>,
     pub is_lost: bool,
@@ -67,7 +70,8 @@ pub(crate) struct Holding {
 
 impl Holding {
     pub fn new(lease: LeaseId, handle: Handle, user: User) -> Holding {
-        Holding { lease, handle, user, locks: Vec::new(), is_lost: false, has_dropped_writes: false }
+        let (stamp, locks) = (lease.epoch, Vec::new());
+        Holding { lease, handle, user, stamp, locks, is_lost: false, has_dropped_writes: false }
     }
 
     pub fn is_in_doubt(&self, lease: Option<LeaseId>) -> bool {
@@ -120,7 +124,7 @@ impl HeldLocks {
 
     pub fn notes(&self, ino: Ino) -> impl Iterator<Item = Note> {
         self.all().flat_map(move |(owner, holding)| {
-            let Holding { lease, handle, user: User(uid), is_lost, has_dropped_writes, .. } = *holding;
+            let Holding { lease, handle, user: User { uid, .. }, is_lost, has_dropped_writes, .. } = *holding;
             holding.locks.iter().map(move |lock| {
                 let (is_shared, range, pid) = (!lock.exclusive, (lock.range.start, lock.range.end), lock.pid);
                 Note::Lock {

@@ -41,7 +41,7 @@ impl Reader {
         }
         file.has_had_pages.set(true);
         let _or_they_show_where_they_would_land = self.place_appends(file, 0).await;
-        self.read_pages(handle, offset, len).await
+        self.read_pages(handle, offset, len).await.inspect(|_| self.session.note_read(file.ino))
     }
 
     /// A drop that begins meanwhile waits for these pages, so this must not wait for a new token.

@@ -32,6 +32,21 @@ impl Session {
         }
     }
 
+    /// Waits until this node's map shows that the leases are over. Its changes then bear later stamps than the locks that
+    /// were held under them.
+    pub async fn await_news_of_ends(&self, leases: &[LeaseId]) {
+        let view = self.view();
+        // A council that was founded anew may never have heard of the lease.
+        let is_over = |&lease: &LeaseId| {
+            view.map().version >= lease.epoch
+                && (view.has_expired(lease) || view.map().lease_of(lease.node) != Some(lease))
+        };
+        if !leases.iter().all(is_over) {
+            view.map_wanted().notify();
+            view.map_changed().wait_until(|| leases.iter().all(is_over)).await;
+        }
+    }
+
     /// Returns the change that the shard has yet to be sent, and the number to give [`Session::note_struck_off`].
     pub(super) fn strike_off_due(&self, shard: ShardId) -> Option<(Change, u64)> {
         let (displaced, told) = (self.0.displaced.borrow(), self.with_shard(shard, |state| state.struck_off));

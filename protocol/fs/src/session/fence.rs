@@ -4,16 +4,64 @@
 //! no record of the loss: that is the manager's, so that every node judges the file alike.
 
 use std::collections::BTreeSet;
+use std::rc::Rc;
 
 use larkfs_meta::Token;
 
 use super::Session;
-use crate::files::{File, Sharing, User};
+use crate::files::buffer::Batch;
+use crate::files::{Activity, Dropped, File, OpenFile, Sharing, User};
 use crate::{Access, Error};
 
 impl Session {
     /// A commit that has been sent is left to its answer.
     pub fn fence(&self, file: &File, error: Error) {
+        self.fence_sparing(file, error, |_| false)
+    }
+
+    /// A handle that `is_stranger` goes on working, unless it may have made any of the writes.
+    pub(super) fn fence_sparing(&self, file: &File, error: Error, is_stranger: impl Fn(&OpenFile) -> bool) {
+        let dropped = self.drop_unsent(file, error);
+        for &handle in file.handles.borrow().iter() {
+            let Ok(opened) = self.0.files.opened(handle) else { continue };
+            let locker = opened.locker.get().filter(|_| error == Error::LockLost);
+            let may_have_written = opened.access == Access::ReadWrite && file.has_had_pages.get()
+                || dropped.iter().chain(&file.buffer.borrow().batches).any(|it| it.handles.contains(&handle));
+            // A program that only waits for the lock has relied on nothing. Many a script would go on without it if that failed.
+            let only_waits = locker.is_some_and(|it| file.locks.borrow().has_nothing_of(it, handle));
+            let is_spared =
+                !may_have_written && (only_waits || error == Error::NoSpace || is_stranger(&opened));
+            if (opened.access.can_write() || locker.is_some()) && !is_spared {
+                opened.set_failure(Some(error));
+            }
+        }
+        // The kernel has seen the size and the bytes that they would have made.
+        self.let_go(vec![Token::Inode(file.ino)]);
+        self.0.kernel.fence(file.ino);
+    }
+
+    /// For a lock that is going while writes find no room. They must not land under the next holder. But the programs that
+    /// have the file mapped may be waiting for that lock, so their mappings go on working, with the saved bytes.
+    pub async fn fence_but_for_mappings(&self, file: &Rc<File>, error: Error) {
+        if !file.has_had_pages.get() || !self.0.files.may_be_mapped_for_writing(file.ino) {
+            return self.fence(file, error);
+        }
+        // A page that still showed them would bring them back with its next store.
+        let _no_fills = file.begin(Activity::DroppingPages);
+        self.give_up(file, false, true).await;
+        file.changed.wait_until(|| file.buffer.borrow().sent_count() == 0).await;
+        let dropped = self.drop_unsent(file, error);
+        for &handle in file.handles.borrow().iter().filter(|_| dropped.iter().any(Batch::is_owed)) {
+            let Ok(opened) = self.0.files.opened(handle) else { continue };
+            let has_written = dropped.iter().any(|it| it.handles.contains(&handle));
+            if has_written || opened.access == Access::ReadWrite {
+                opened.note_dropped(Dropped { error, for_good: has_written });
+            }
+        }
+        self.let_go(vec![Token::Inode(file.ino)]);
+    }
+
+    fn drop_unsent(&self, file: &File, error: Error) -> Vec<Batch> {
         let dropped: Vec<_> = {
             let mut buffer = file.buffer.borrow_mut();
             let sent = buffer.sent_count();
@@ -27,27 +75,13 @@ impl Session {
             self.record_loss(file, error, &owed().flat_map(|batch| &batch.users).copied().collect());
         }
         file.note_change();
-        for &handle in file.handles.borrow().iter() {
-            let Ok(opened) = self.0.files.opened(handle) else { continue };
-            let locker = opened.locker.get().filter(|_| error == Error::LockLost);
-            let may_have_written = opened.access == Access::ReadWrite && file.has_had_pages.get()
-                || dropped.iter().chain(&file.buffer.borrow().batches).any(|it| it.handles.contains(&handle));
-            // A program that only waits for the lock has relied on nothing. Many a script would go on without it if that failed.
-            let only_waits = locker.is_some_and(|it| file.locks.borrow().has_nothing_of(it, handle));
-            let is_spared = !may_have_written && (only_waits || error == Error::NoSpace);
-            if (opened.access.can_write() || locker.is_some()) && !is_spared {
-                opened.set_failure(Some(error));
-            }
-        }
-        // The kernel has seen the size and the bytes that they would have made.
-        self.let_go(vec![Token::Inode(file.ino)]);
-        self.0.kernel.fence(file.ino);
+        dropped
     }
 
     /// Fences a file for writes that are not in the buffer: stores that cannot be taken, or those of an earlier process.
     pub fn lose_writes(&self, file: &File, error: Error) {
         let writers = self.0.files.handles_of(file).into_iter().filter(|it| it.access.can_write());
-        self.record_loss(file, error, &writers.filter_map(|it| it.user).collect());
+        self.record_loss(file, error, &writers.filter_map(|it| it.mapper()).collect());
         self.fence(file, error);
     }
 
@@ -58,7 +92,7 @@ impl Session {
         self.fail_next_unlocks(file, users);
         for memory in self.0.files.all().iter().filter(|it| it.sharing.get() == Sharing::Sound) {
             if matches!(error, Error::LockLost | Error::NoSpace | Error::TooFewNodes)
-                && memory.locks.borrow().all().any(|(_, it)| it.user.is_among(users))
+                && memory.locks.borrow().all().any(|(_, it)| self.any_acts_for(users, memory, it))
             {
                 memory.sharing.set(Sharing::Spoilt);
                 memory.update_note();
@@ -70,7 +104,8 @@ impl Session {
     pub fn fail_next_unlocks(&self, file: &File, users: &BTreeSet<User>) {
         for locked in self.0.files.all() {
             for holding in locked.locks.borrow_mut().all_mut() {
-                holding.has_dropped_writes |= locked.ino == file.ino || holding.user.is_among(users);
+                holding.has_dropped_writes |= locked.ino == file.ino
+                    || holding.user.is_among(users) && self.any_acts_for(users, &locked, holding);
             }
             self.note_change_of_locks(&locked);
         }

@@ -1,41 +1,122 @@
 //! Which changes rely on which locks.
 //!
-//! A lock on one file often protects others, and is often held by one program for another. So every change that a
-//! [`User`] makes on this node is taken to rely on all of that user's locks here. It waits while one of them is in doubt,
-//! and fails while one is lost.
+//! A lock on one file often protects others, and is often held by one program for another. So all that a program changes
+//! or sees is taken to rely on each lock for which it [acts](super::lineages). That waits while the lock is in doubt, and
+//! fails while it is lost. No program is looked at unless some lock is one or the other.
 
 use std::collections::BTreeSet;
+use std::rc::Rc;
 
 use larkfs_base::LeaseId;
-use larkfs_meta::{Answer, Done};
+use larkfs_meta::{Answer, Done, LockOwner};
 
 use super::calls::answer_without_manager;
-use super::{Order, Session};
+use super::lineages::Subject;
+use super::{Look, Order, Session};
 use crate::files::{File, Holding, User};
 use crate::{Error, Result};
 
 impl Session {
-    /// Whether any of `users` relies on a lock that is lost or in doubt, and that `is_chosen`.
-    fn relies_on(&self, users: &BTreeSet<User>, is_chosen: impl Fn(&Holding) -> bool) -> bool {
-        let (mut relies, lease) = (false, self.lease());
+    /// Whether any lock that is lost or in doubt `is_chosen`.
+    fn has_unsure_lock(&self, mut is_chosen: impl FnMut(&Rc<File>, &Holding) -> bool) -> bool {
+        let (mut has, lease) = (false, self.lease());
         self.0.unsure_files.borrow_mut().retain(|&ino| {
             let Some(file) = self.0.files.file(ino) else { return false };
             let locks = file.locks.borrow();
             let unsure = || locks.all().map(|(_, it)| it).filter(|it| it.is_lost || it.is_in_doubt(lease));
-            relies |= unsure().any(|it| is_chosen(it) && it.user.is_among(users));
+            has = has || unsure().any(|it| is_chosen(&file, it));
             unsure().next().is_some()
         });
-        relies
+        has
     }
 
-    /// Fails if the user has lost a lock, and has not given it up since.
+    fn unsure_locks(&self) -> Vec<Subject> {
+        let mut locks = Vec::new();
+        self.has_unsure_lock(|file, holding| (locks.push((file.clone(), holding.clone())), false).1);
+        locks
+    }
+
+    /// Whether any of `users` relies on such a lock.
+    fn relies_on(&self, users: &BTreeSet<User>, is_chosen: impl Fn(&Holding) -> bool) -> bool {
+        self.has_unsure_lock(|file, it| is_chosen(it) && self.any_acts_for(users, file, it))
+    }
+
+    pub fn any_acts_for(&self, users: &BTreeSet<User>, file: &File, holding: &Holding) -> bool {
+        users.iter().any(|&user| self.0.lineages.acts_for(user, file, holding))
+    }
+
+    /// Whether the program has been seen to act for none of the file's locks that are lost or in doubt, and there are some.
+    pub fn is_stranger_to(&self, file: &File, user: Option<User>) -> bool {
+        let is_unsure = |it: &&Holding| it.is_lost || it.is_in_doubt(self.lease());
+        let locks = file.locks.borrow();
+        let mut unsure = locks.all().map(|(_, it)| it).filter(is_unsure).peekable();
+        unsure.peek().is_some()
+            && user
+                .is_some_and(|user| unsure.all(|it| self.0.lineages.verdict(user, file, it) == Some(false)))
+    }
+
+    /// Must come before a program is judged, or it counts for all the locks of its user.
+    pub async fn look_into(&self, users: impl IntoIterator<Item = User>, mut look: Look) {
+        self.sync_lease();
+        if self.0.unsure_files.borrow().is_empty() {
+            return;
+        }
+        let users = users.into_iter().collect();
+        // Further locks may have fallen into doubt meanwhile.
+        while Box::pin(self.0.lineages.look_into(&users, &self.unsure_locks(), look)).await {
+            look = Look::Any;
+        }
+    }
+
+    /// The same for every lock, and for all who have unsaved writes or could make some, before writes are dropped.
+    pub async fn look_into_writers(&self) {
+        let (mut locks, mut users) = (Vec::new(), BTreeSet::new());
+        for file in self.0.files.all() {
+            locks.extend(file.locks.borrow().all().map(|(_, it)| (file.clone(), it.clone())));
+            users.extend(file.buffer.borrow().users());
+            let writers = self.0.files.handles_of(&file).into_iter().filter(|it| it.access.can_write());
+            users.extend(writers.filter_map(|it| it.author()));
+        }
+        self.0.lineages.look_into(&users, &locks, Look::Recent).await;
+    }
+
+    /// Fails if the program acts for a lock that has been lost, and has not been given up since.
     pub fn check_user(&self, user: Option<User>) -> Result<()> {
         let has_lost = !self.0.unsure_files.borrow().is_empty()
             && self.relies_on(&user.into_iter().collect(), |holding| holding.is_lost);
         if has_lost { Err(Error::LockLost) } else { Ok(()) }
     }
 
-    /// Whether another machine may have changed a database that shares memory, while a program of this user's is in it.
+    /// The same for a change to a file's contents. A lost lock on that very file also stops those who cannot be told from
+    /// its holder, whatever their user. `locker` is as for [`File::check_no_lost_lock`].
+    pub fn check_writer(&self, file: &File, user: Option<User>, locker: Option<LockOwner>) -> Result<()> {
+        if !self.is_stranger_to(file, user) {
+            file.check_no_lost_lock(locker)?;
+        }
+        self.check_user(user)
+    }
+
+    pub fn may_mislead(&self, stamp: u64) -> bool {
+        self.has_unsure_lock(|_, holding| holding.stamp < stamp)
+    }
+
+    pub async fn check_sight(&self, user: User, stamp: u64) -> Result<()> {
+        // The kernel's own reads ahead are nobody's.
+        while user.thread != 0 && self.may_mislead(stamp) {
+            self.look_into([user], Look::Recent).await;
+            let relies =
+                |is_lost| self.relies_on(&[user].into(), |it| it.stamp < stamp && it.is_lost == is_lost);
+            if relies(true) {
+                return Err(Error::LockLost);
+            } else if !relies(false) {
+                break;
+            }
+            self.await_change_of_locks().await;
+        }
+        Ok(())
+    }
+
+    /// Whether another machine may have changed a database that shares memory, while this program is in it.
     pub fn has_lost_database(&self, user: Option<User>) -> bool {
         self.relies_on(&user.into_iter().collect(), |holding| holding.is_lost && holding.is_in_database())
     }
@@ -62,7 +143,10 @@ impl Session {
     pub async fn await_locks(&self, file: Option<&File>, users: &BTreeSet<User>) -> LeaseId {
         loop {
             let lease = self.wait_for_lease().await.id;
-            if !self.must_await_locks(file, users) {
+            self.look_into(users.iter().copied(), Look::Any).await;
+            if self.sync_lease().is_none_or(|it| it.id != lease) {
+                continue;
+            } else if !self.must_await_locks(file, users) {
                 return lease;
             }
             self.await_change_of_locks().await;
@@ -77,6 +161,7 @@ impl Session {
             self.0.changes_under_way.borrow_mut().remove(&number);
             self.0.change_ended.notify();
         }
+        self.look_into(user, Look::New).await;
         loop {
             let lease = self.await_locks(None, &user.into_iter().collect()).await;
             if self.check_user(user).is_err() || order.waiter.as_ref().is_some_and(|waiter| waiter.has_gone())

@@ -159,6 +159,7 @@ impl Session {
         for file in inos.into_iter().filter_map(|ino| self.0.files.file(ino)) {
             kept.extend(file.tenure.token().filter(|_| tokens.is_empty()).map(|mode| mode.token(file.ino)));
         }
+        kept.extend(tokens.iter().filter_map(|token| self.spent(token)));
         kept
     }
 

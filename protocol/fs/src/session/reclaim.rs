@@ -48,7 +48,10 @@ impl Session {
                     file.locks.borrow_mut().of_mut(owner).into_iter().for_each(|it| it.lease = lease);
                     self.host().meters().add("client_locks_reclaimed", 1);
                 }
-                Err(_) => self.lose_locks(file, owner),
+                Err(_) => {
+                    self.look_into_writers().await;
+                    self.lose_locks(file, owner)
+                }
             }
             self.note_change_of_locks(file);
         }
@@ -57,12 +60,17 @@ impl Session {
 
     /// Another node may have taken the owner's locks, and written under them.
     fn lose_locks(&self, locked: &File, owner: LockOwner) {
-        let Some(user) = locked.locks.borrow().of(owner).map(|holding| holding.user) else { return };
-        tracing::warn!(ino = %locked.ino, uid = user.0, "a lock was lost while this node was away");
+        let Some(holding) = locked.locks.borrow().of(owner).cloned() else { return };
+        tracing::warn!(ino = %locked.ino, uid = holding.user.uid, "a lock was lost while this node was away");
         self.host().meters().add("client_locks_lost", 1);
         for file in self.0.files.all() {
-            if file.ino == locked.ino || user.is_among(&file.buffer.borrow().users()) {
-                self.fence(&file, Error::LockLost);
+            let users = file.buffer.borrow().users();
+            let has_only_strangers_writes =
+                || !users.is_empty() && users.iter().all(|&it| self.is_stranger_to(locked, Some(it)));
+            if self.any_acts_for(&users, locked, &holding)
+                || file.ino == locked.ino && !has_only_strangers_writes()
+            {
+                self.fence_sparing(&file, Error::LockLost, |it| self.is_stranger_to(locked, it.author()));
             }
         }
         locked.locks.borrow_mut().of_mut(owner).into_iter().for_each(|holding| holding.is_lost = true);
@@ -73,7 +81,8 @@ impl Session {
         self.0.unsure_files.borrow_mut().insert(file.ino);
         for holding in file.locks.borrow().all().map(|(_, it)| it).filter(|it| it.is_in_database()) {
             for opened in self.0.files.all().iter().flat_map(|file| self.0.files.handles_of(file)) {
-                if opened.user == Some(holding.user) && opened.snapshot.get().is_none() {
+                if opened.user.is_some_and(|it| it.uid == holding.user.uid) && opened.snapshot.get().is_none()
+                {
                     opened.snapshot.set(Some(opened.file().tenure.basis()));
                 }
             }

@@ -16,8 +16,9 @@ use super::{EDIT_CHARGE_BYTES_MIN, STUCK_RETRY_PAUSE, Writer};
 use crate::files::buffer::Merged;
 use crate::files::edit::Edit;
 use crate::files::stores::{StoredPage, Stores};
-use crate::files::{File, Sharing};
+use crate::files::{File, Sharing, User};
 use crate::reader::Plan;
+use crate::session::Look;
 use crate::{Error, Place, Result};
 
 /// More than this is compared outside the node's lock.
@@ -33,7 +34,8 @@ impl Writer {
         let (host, file) = (self.session.host(), self.files.file(ino).ok_or(Error::BadHandle)?);
         if !self.files.may_be_mapped_for_writing(ino) {
             let failed = self.files.present_and_former_mappers(&file);
-            self.session.fail_next_unlocks(&file, &failed.filter_map(|it| it.user).collect());
+            self.session
+                .fail_next_unlocks(&file, &failed.filter_map(|it| Some(User::new(it.user?.uid))).collect());
             return Err(Error::WritesLost);
         }
         // The kernel does not say who has stored. It was somebody who has the file open for reading and writing.
@@ -41,10 +43,15 @@ impl Writer {
             self.session.sync_lease();
             let mappers = self.files.mappers(&file);
             // A database's shared memory relies on its own lock alone.
-            let users = mappers.iter().filter_map(|it| it.user).filter(|_| file.sharing.get() == Sharing::No);
+            let users =
+                mappers.iter().filter_map(|it| it.mapper()).filter(|_| file.sharing.get() == Sharing::No);
             let users = Vec::from_iter(users);
             users.iter().try_for_each(|&user| self.session.check_user(Some(user)))?;
-            let checks = mappers.iter().map(|opened| file.check_no_lost_lock(opened.locker.get()));
+            let checks =
+                mappers.iter().map(|opened| match self.session.is_stranger_to(&file, opened.mapper()) {
+                    true => Ok(()),
+                    false => file.check_no_lost_lock(opened.locker.get()),
+                });
             checks.reduce(Result::or).unwrap_or(Err(Error::WritesLost)).map(|()| users)
         };
         let buffered = async {
@@ -60,6 +67,8 @@ impl Writer {
             };
             // The marks take as much memory as the bytes, and so do the merged pages.
             let room = self.wait_for_room(&file, (3 * stores.bytes()).max(EDIT_CHARGE_BYTES_MIN)).await?;
+            let mappers = self.files.mappers(&file);
+            self.session.look_into(mappers.iter().filter_map(|it| it.mapper()), Look::Recent).await;
             // Two holders that add one to the same count store the same bytes, and the later has lost its lock.
             let users = check_mappers()?;
             host.charge(Work::Bytes(stores.bytes()));

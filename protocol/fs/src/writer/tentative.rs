@@ -55,6 +55,7 @@ impl Writer {
             let batch = buffer.begin_batch(now);
             (batch.is_tentative, batch.call, batch.revoke) = (true, Rc::downgrade(&call), revoke);
             batch.users.extend(user);
+            batch.written_at = self.session.host().wall_clock();
             batch.room.extend(room);
             buffer.begin_flush();
         }

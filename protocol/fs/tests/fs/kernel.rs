@@ -9,7 +9,7 @@ use std::time::Duration;
 use futures::FutureExt;
 use futures::future::{LocalBoxFuture, OptionFuture};
 use larkfs_base::{Bytes, Ino, Instant, MIB};
-use larkfs_fs::{Client, Forgetting, Handle, Kernel, Result};
+use larkfs_fs::{Client, Forgetting, Handle, Kernel, Lineage, Result};
 use larkfs_host::{Host, Signal};
 
 /// Longer than a commit takes, so that a client which does not wait for it is caught.
@@ -51,6 +51,8 @@ pub struct KeepingKernel {
     growing_until: Cell<Instant>,
     /// A program's `write` has the inode's lock until then.
     pub writing_until: Cell<Instant>,
+    /// By thread. Any other cannot be seen.
+    pub lineages: RefCell<BTreeMap<u32, Lineage>>,
 }
 
 impl KeepingKernel {
@@ -66,6 +68,7 @@ impl KeepingKernel {
             growing_time,
             growing_until,
             writing_until,
+            lineages: RefCell::default(),
         }
     }
 
@@ -136,6 +139,11 @@ impl Kernel for KeepingKernel {
     fn pause_writes(&self, _: Ino) -> LocalBoxFuture<'static, Box<dyn Any>> {
         let end = Some(self.writing_until.get()).filter(|&end| end > self.host.now());
         OptionFuture::from(end.map(|end| self.host.sleep_until(end))).map(|_| Box::new(()) as _).boxed_local()
+    }
+
+    fn lineage(&self, thread: u32, _: Vec<Ino>) -> LocalBoxFuture<'static, Option<Lineage>> {
+        let lineage = self.lineages.borrow().get(&thread).cloned();
+        self.host.sleep(FORGETTING_TIME).map(|()| lineage).boxed_local()
     }
 
     fn drain(&self, ino: Ino) -> Forgetting {

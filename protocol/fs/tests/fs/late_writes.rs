@@ -98,7 +98,10 @@ fn a_late_change_lands_on_no_save_if_its_program_has_gone_or_its_file_was_made_a
 fn it_is_kept_if_others_have_only_read_mapped_moved_or_protected_the_file() {
     for absence @ &Absence { ref ws, ino, handle, .. } in &Vec::from_iter(Absence::all()) {
         let mapped = ws[1].map(ino);
-        ws[1].rename("frame", "moved").unwrap();
+        assert_eq!(
+            [ws[1].fsync(ws[1].open(ino, Access::Read)), ws[1].rename("frame", "moved")],
+            [LOST, Ok(())]
+        );
         ws[1]
             .run(async move |fs| fs.setattr(ino, SetAttr { mode: Some(0o600), ..SetAttr::default() }).await)
             .unwrap();
@@ -234,6 +237,9 @@ fn a_writer_with_a_sick_link_holds_up_no_second_run_for_long() {
         let took = time_of(world, || run_again(second, second.open(ino, Access::Write)));
         assert!(took < Duration::from_secs(5), "it took {took:?}");
         first.computer.heal_link();
+        world.run_for(LEASE_ENDS * 4);
+        // It was still taking writes when the second run opened the file.
+        assert_eq!(second.fsync(second.open(ino, Access::Read)), LOST);
     });
 }
 
@@ -332,6 +338,6 @@ fn old_stores_land_on_no_save_though_their_node_has_had_the_token_again() {
         assert_eq!(second.contents(ino), "sYved");
         run_again(second, second.open(ino, Access::Write));
         world.run_for(LEASE_ENDS * 4);
-        assert_eq!(first.close(handle), LOST);
+        assert_eq!([first.close(handle), second.fsync(second.open(ino, Access::Read))], [LOST; 2]);
     });
 }

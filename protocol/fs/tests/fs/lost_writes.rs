@@ -92,6 +92,26 @@ fn a_loss_outlives_its_handles_and_no_close_clears_it() {
     assert_eq!([fsync_anew(&ws[1], ino), fsync_anew(&ws[1], ino)], [LOST, Ok(())]);
 }
 
+/// L30.
+#[test]
+fn an_unlock_that_finds_no_room_drops_stores_for_good_and_leaves_their_mapping_usable() {
+    let (world, ws) = small_cluster();
+    let [ino, lock_file] = ["array", "lock"].map(|name| ws[1].save(ROOT, name, noise(0, BIG)));
+    let filler = fill(&world, &ws);
+    let [mapped, locked] = [ino, lock_file]
+        .map(|it| ws[1].run(async move |fs| fs.as_user(7).open(it, Access::ReadWrite).await).unwrap());
+    ws[1].run(async move |fs| fs.as_user(7).lock(locked, LOCK, false).await).unwrap();
+    ws[1].fill(ino, mapped).unwrap();
+    ws[1].kernel.store(ino, |bytes| bytes.fill(b's'));
+    assert_eq!(ws[1].run(async move |fs| fs.unlock(locked, OWNER, LOCK.range).await), NO_SPACE);
+    make_room(&world, &ws, filler);
+    assert!(ws[1].fill(ino, mapped) == Ok(noise(0, BIG)) && ws[2].contents(ino) == noise(0, BIG));
+    ws[1].kernel.store(ino, |bytes| bytes[0] = b'n');
+    assert_eq!(ws[1].run(async move |fs| fs.flush(mapped, None).await), NO_SPACE);
+    assert_eq!([ws[1].fsync(mapped), ws[1].fsync(mapped)], [NO_SPACE, Ok(())]);
+    assert_eq!(ws[2].contents(ino)[..2], [b'n', noise(0, BIG)[1]]);
+}
+
 #[test]
 fn a_childs_close_is_no_report_of_a_lost_lock() {
     let (world, ws) = cluster(2, 5);
@@ -285,15 +305,25 @@ fn no_file_is_renamed_into_place_while_its_writer_is_away() {
 }
 
 #[test]
-fn a_new_name_or_path_for_such_a_file_is_not_refused_and_its_mark_goes_with_it() {
+fn such_a_file_gets_a_new_path_at_once_and_a_new_name_only_after_a_report() {
     let (world, ws) = cluster(4, 5);
     let [log, linked, _] = ["log", "linked", "scene"].map(|name| ws[0].save(ROOT, name, Bytes::new()));
     let frames = ws[0].mkdir(ws[0].mkdir(ROOT, "shot.new"), "frames");
-    kill_writer(&world, &ws, &[log, linked, ws[0].save(frames, "1", Bytes::new())]);
+    let files = [log, linked, ws[0].save(frames, "1", Bytes::new())];
+    kill_writer(&world, &ws, &files);
     heal(&world);
-    assert_eq!([ws[4].rename("shot.new", "shot"), ws[4].rename("log", "log.1")], [Ok(()); 2]);
-    ws[4].run(async move |fs| fs.link(linked, ROOT, b"other").await).unwrap();
-    ws[4].run(async move |fs| fs.mv(frames, b"1", ROOT, b"1", true).await).unwrap();
+    assert_eq!(ws[4].rename("shot.new", "shot"), Ok(()));
+    let give_names = || {
+        let link = ws[4].run(async move |fs| fs.link(linked, frames, b"other").await.map(drop));
+        [
+            ws[4].rename("log", "log.1"),
+            link,
+            ws[4].run(async move |fs| fs.mv(frames, b"1", ROOT, b"1", true).await),
+        ]
+    };
+    assert_eq!([give_names(), files.map(|ino| fsync_anew(&ws[2], ino))], [[LOST; 3]; 2]);
+    assert_eq!(give_names(), [Ok(()); 3]);
+    ws[4].run(async move |fs| fs.mv(frames, b"other", ROOT, b"other", true).await).unwrap();
     assert_eq!(["log.1", "other", "1"].map(|name| ws[4].rename(name, "scene")), [LOST; 3]);
 }
 
@@ -305,7 +335,10 @@ fn but_it_is_refused_on_a_machine_where_the_writer_has_yet_to_hear_of_its_loss()
     ws[4].run(async move |fs| fs.lose_stores(ino));
     assert_eq!(ws[4].rename("draft", "scene"), LOST);
     assert_eq!(ws[4].run(async move |fs| fs.link(ino, ROOT, b"scene").await.map(drop)), LOST);
-    assert_eq!([ws[4].fsync(handle), ws[4].rename("draft", "broken")], [LOST, Ok(())]);
+    assert_eq!(
+        [ws[4].fsync(handle), fsync_anew(&ws[4], ino), ws[4].rename("draft", "broken")],
+        [LOST, LOST, Ok(())]
+    );
 }
 
 #[test]

@@ -8,6 +8,7 @@ mod costs;
 mod databases;
 mod greed;
 mod holders;
+mod jobs;
 mod journals;
 mod kernel;
 mod late_writes;

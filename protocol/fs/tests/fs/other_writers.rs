@@ -72,7 +72,7 @@ impl Job {
 }
 
 #[test]
-fn a_file_whose_writer_has_just_gone_replaces_no_other_but_can_be_moved() {
+fn a_file_whose_writer_has_just_gone_gets_no_new_name_until_an_fsync_has_said_why() {
     let job = Job::new(1);
     job.write(4, job.handle);
     job.fsync(4, job.handle).unwrap();
@@ -81,6 +81,7 @@ fn a_file_whose_writer_has_just_gone_replaces_no_other_but_can_be_moved() {
     let (ino, reader) = (job.ino, job.ws[2].open(job.ino, Access::Read));
     let link = || job.ws[3].run(async move |fs| fs.link(ino, ROOT, b"linked").await.map(drop));
     assert_eq!([(); 2].map(|()| job.rename("new", "scene")), [LOST; 2]);
+    assert_eq!([(); 2].map(|()| [job.rename("new", "free"), link()]), [[LOST; 2]; 2]);
     assert_eq!([job.fsync(2, reader), job.fsync(2, reader)], [LOST, Ok(())]);
     assert_eq!([job.rename("new", "free"), link()], [Ok(()); 2]);
     assert_eq!([job.rename("free", "scene"), job.rename("linked", "scene")], [LOST; 2]);
@@ -109,12 +110,13 @@ fn a_rename_that_waits_for_a_writer_also_checks_a_file_that_takes_the_old_name_m
 }
 
 #[test]
-fn a_file_whose_writer_has_dropped_writes_replaces_no_other_but_can_be_moved() {
+fn nor_does_one_whose_writer_has_dropped_writes() {
     let job = Job::new(1);
     job.drop_writes();
     let (ino, reader) = (job.ino, job.ws[2].open(job.ino, Access::Read));
     let link = || job.ws[3].run(async move |fs| fs.link(ino, ROOT, b"linked").await.map(drop));
     assert_eq!([(); 2].map(|()| job.rename("new", "scene")), [LOST; 2]);
+    assert_eq!([(); 2].map(|()| [job.rename("new", "free"), link()]), [[LOST; 2]; 2]);
     assert_eq!([job.fsync(2, reader), job.fsync(2, reader)], [LOST, Ok(())]);
     assert_eq!([job.rename("new", "scene"), link(), job.rename("new", "free")], [LOST, Ok(()), Ok(())]);
 }
@@ -428,6 +430,16 @@ fn a_job_that_is_run_again_at_once_leaves_no_mark() {
 }
 
 #[test]
+fn nor_does_one_that_goes_on_in_place() {
+    let job = Job::new(29);
+    job.write(4, job.handle);
+    job.lose_writer();
+    let again = job.ws[2].open(job.ino, Access::Write);
+    job.write(2, again);
+    assert_eq!([job.fsync(2, again), job.rename("new", "scene")], [Ok(()); 2]);
+}
+
+#[test]
 fn a_file_can_be_replaced_whatever_has_become_of_its_writer() {
     let job = Job::new(11);
     job.write(4, job.handle);
@@ -475,6 +487,37 @@ fn a_program_that_copies_when_its_rename_fails_replaces_no_saved_file_with_a_par
     assert_eq!((empty(), job.ws[2].contents(scene)), (LOST, "old".into()));
     job.ws[1].release(original);
     assert_eq!(empty(), Ok(()), "another program may save there");
+}
+
+/// W19. The copier is the thread whose `rename` has failed, or another.
+#[test]
+fn nor_does_it_give_a_part_a_free_name_until_that_is_accepted() {
+    for (copier, name, keeps_open) in
+        [(7, "done", true), (7, "done", false), (7, "done.tmp", true), (8, "done", true)]
+    {
+        let job @ Job { ino, .. } = Job::new(28);
+        job.write(4, job.handle);
+        job.lose_writer();
+        assert_eq!(
+            job.ws[1].run(async |fs| fs.in_thread(7).mv(ROOT, b"new", ROOT, b"done", true).await),
+            LOST
+        );
+        job.world.run_for(Duration::from_secs(60));
+        let make = |thread, name: &'static str| {
+            job.ws[1].run(async move |fs| {
+                fs.in_thread(thread)
+                    .create(ROOT, name.as_bytes(), new(Kind::File), Access::Write)
+                    .await
+                    .map(drop)
+            })
+        };
+        let part = job.ws[1].run(async move |fs| fs.in_thread(copier).open(ino, Access::Read).await).unwrap();
+        if !keeps_open {
+            job.ws[1].release(part);
+        }
+        assert_eq!([make(copier, name), make(9, "unrelated")], [LOST, Ok(())]);
+        assert_eq!([job.fsync(2, job.ws[2].open(ino, Access::Read)), make(copier, name)], [LOST, Ok(())]);
+    }
 }
 
 /// Node 4 keeps its buffer full, and its link takes over ten seconds to save that. Node 1 makes the `call` meanwhile.

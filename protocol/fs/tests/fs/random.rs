@@ -186,10 +186,7 @@ impl Run {
             }
             7..10 => {
                 let renamed = station.run(async move |fs| fs.mv(dir, &name, new_dir, &new_name, flag).await);
-                if renamed == Err(Error::WritesLost)
-                    && self.model.find(new_dir, &new_name).is_some()
-                    && found.is_some_and(|ino| self.has_absent_writer(ino))
-                {
+                if renamed == Err(Error::WritesLost) && found.is_some_and(|ino| self.has_absent_writer(ino)) {
                     return;
                 }
                 match (renamed, self.model.rename((dir, &name), (new_dir, &new_name), flag)) {
@@ -201,6 +198,9 @@ impl Run {
             10 => {
                 let Some(target) = found.filter(|ino| !self.model.0[ino].is_dir) else { return };
                 let linked = station.run(async move |fs| fs.link(target, new_dir, &new_name).await);
+                if linked == Err(Error::WritesLost) && self.has_absent_writer(target) {
+                    return;
+                }
                 assert_eq!(linked.err(), self.model.find(new_dir, &new_name).map(|_| Refusal::Exists.into()));
                 self.model.inode(new_dir).names.entry(new_name.into()).or_insert(target);
                 self.note_name(at, new_dir, &new_name, Some(target));

@@ -3,9 +3,12 @@
 use std::time::Duration;
 
 use larkfs_base::{Ino, MIB, Timestamp};
-use larkfs_fs::{Access, Place};
+use larkfs_fs::{Access, Handle, Place, SetAttr};
+use larkfs_world::World;
 
 use crate::cluster::{LEASE_ENDS, Workstation, cluster, noise};
+
+const MOMENT: Duration = Duration::from_millis(10);
 
 fn times(ws: &Workstation, ino: Ino) -> (Timestamp, Timestamp) {
     ws.run(async move |fs| fs.getattr(ino).await).map(|attr| (attr.mtime, attr.ctime)).unwrap()
@@ -68,4 +71,105 @@ fn a_writer_that_looks_at_its_file_between_writes_makes_no_more_commits() {
     }
     ws[4].close(handle).unwrap();
     assert_eq!(ws[4].count("client_commits"), commits + 1);
+}
+
+fn write(world: &World, ws: &Workstation, ino: Ino) -> Handle {
+    world.run_for(MOMENT);
+    let handle = ws.open(ino, Access::Write);
+    ws.write(handle, Place::At(0), "new").unwrap();
+    world.run_for(MOMENT);
+    handle
+}
+
+/// Copies the file from a mapping, and returns the copy's modification time.
+fn build(ws: &Workstation, ino: Ino) -> Timestamp {
+    times(ws, ino);
+    let handle = ws.open(ino, Access::Read);
+    let bytes = ws.fill(ino, handle).unwrap();
+    ws.release(handle);
+    times(ws, ws.save(Ino::ROOT, "frame", bytes)).0
+}
+
+/// W30. An output must not look newer than an edit that came after its last write.
+#[test]
+fn a_save_bears_the_time_of_its_last_write_if_others_have_read_only_before_that_or_have_waited_for_it() {
+    for is_read_again in [false, true] {
+        let (world, ws) = cluster(4, 5);
+        let ino = ws[0].save(Ino::ROOT, "scene", "old".into());
+        ws[1].fill(ino, ws[1].open(ino, Access::Read)).unwrap();
+        let handle = write(&world, &ws[2], ino);
+        let edited_at = ws[2].computer.host().wall_clock();
+        world.run_for(MOMENT);
+        if is_read_again {
+            build(&ws[3], ino);
+        }
+        ws[2].close(handle).unwrap();
+        assert!(times(&ws[1], ino).0 < edited_at, "{is_read_again}");
+    }
+}
+
+#[test]
+fn a_look_at_the_old_version_moves_only_the_change_time() {
+    let (world, ws) = cluster(5, 5);
+    let ino = ws[0].save(Ino::ROOT, "scene", "old".into());
+    let handle = write(&world, &ws[2], ino);
+    let (written, backup_began) = (times(&ws[2], ino).0, ws[0].computer.host().wall_clock());
+    times(&ws[0], ino);
+    ws[2].fsync(handle).unwrap();
+    let (mtime, ctime) = times(&ws[0], ino);
+    assert!(mtime == written && ctime > backup_began);
+}
+
+/// W30 and W33. One of the writers is the file's manager. In the longer absence the reader gives back its idle tokens.
+#[test]
+fn an_absentees_save_is_dated_later_only_if_its_file_was_read_meanwhile() {
+    for (writer, absence) in (0..3).flat_map(|it| [(it, LEASE_ENDS), (it, Duration::from_secs(900))]) {
+        let (world, ws) = cluster(6, 3);
+        let (reader, writer) = (&ws[(writer + 1) % 3], &ws[writer]);
+        let [read, listed] = ["read", "listed"].map(|name| reader.save(Ino::ROOT, name, "old".into()));
+        let handles = [read, listed].map(|ino| write(&world, writer, ino));
+        let (written, _) = times(writer, listed);
+        world.isolate(&writer.computer);
+        world.run_for(LEASE_ENDS);
+        let (built, _) = (build(reader, read), times(reader, listed));
+        world.run_for(absence);
+        world.heal();
+        handles.into_iter().for_each(|handle| writer.fsync(handle).unwrap());
+        assert!(times(reader, read).0 > built);
+        assert_eq!(times(reader, listed).0, written);
+    }
+}
+
+#[larkfs_bugs::open(W30, "dated before the build")]
+#[test]
+fn even_if_the_reader_is_away_by_then() {
+    let (world, ws) = cluster(7, 5);
+    let ino = ws[0].save(Ino::ROOT, "scene", "old".into());
+    let handle = write(&world, &ws[4], ino);
+    world.isolate(&ws[4].computer);
+    world.run_for(LEASE_ENDS);
+    let built = build(&ws[3], ino);
+    world.heal();
+    world.isolate(&ws[3].computer);
+    ws[4].fsync(handle).unwrap();
+    assert!(times(&ws[4], ino).0 > built, "the save is dated before the build");
+}
+
+/// N146.
+#[test]
+fn an_earlier_write_undoes_no_time_that_another_node_has_set() {
+    for (place, writes_too) in [(Place::At(0), false), (Place::End, false), (Place::End, true)] {
+        let (_world, ws) = cluster(8, 5);
+        let (ino, mtime) = (ws[0].save(Ino::ROOT, "scene", "old".into()), Timestamp { seconds: 7, nanos: 0 });
+        let handle = ws[4].open(ino, Access::Write);
+        ws[4].write(handle, place, "new").unwrap();
+        if writes_too {
+            ws[1].write(ws[1].open(ino, Access::Write), Place::End, "own").unwrap();
+        }
+        ws[1]
+            .run(async move |fs| fs.setattr(ino, SetAttr { mtime: Some(mtime), ..SetAttr::default() }).await)
+            .unwrap();
+        ws[4].close(handle).unwrap();
+        assert_eq!(times(&ws[2], ino).0, mtime);
+    }
 }

@@ -1,0 +1,139 @@
+//! What has been seen of the programs that may act for a lock.
+//!
+//! A program acts for a lock if it or an ancestor has taken the lock, has opened the descriptor through which it was taken,
+//! or has that descriptor now. If that cannot be told, it acts for all the locks of its user.
+
+use std::cell::RefCell;
+use std::collections::{BTreeMap, BTreeSet};
+use std::rc::Rc;
+use std::time::Duration;
+
+use futures::future::join_all;
+use larkfs_base::{Ino, Instant};
+use larkfs_host::Host;
+use larkfs_meta::LockFamily;
+
+use crate::files::{File, Holding, OpenFiles, User};
+use crate::{Handle, Kernel, Lineage};
+
+const RECENT: Duration = Duration::from_millis(500);
+const KEPT_FOR: Duration = Duration::from_secs(10);
+
+/// How old a look at a program may be. It can be sent a lock's descriptor at any time.
+#[derive(Clone, Copy)]
+pub(crate) enum Look {
+    New,
+    /// For calls that are far cheaper than a look.
+    Recent,
+    /// For a call that has been judged before.
+    Any,
+}
+
+/// A lock, by its file and the handle through which it was taken.
+pub(super) type Subject = (Rc<File>, Holding);
+
+pub(super) struct Lineages {
+    host: Host,
+    kernel: Rc<dyn Kernel>,
+    files: OpenFiles,
+    by_thread: RefCell<BTreeMap<u32, Seen>>,
+}
+
+struct Seen {
+    at: Instant,
+    /// The handles that were looked for.
+    sought: BTreeSet<Handle>,
+    lineage: Option<Lineage>,
+}
+
+impl Lineages {
+    pub fn new(host: &Host, kernel: &Rc<dyn Kernel>, files: &OpenFiles) -> Lineages {
+        let by_thread = RefCell::default();
+        Lineages { host: host.clone(), kernel: kernel.clone(), files: files.clone(), by_thread }
+    }
+
+    /// Finds out what [`Lineages::acts_for`] needs to know. Returns false if it knew that already.
+    pub async fn look_into(&self, users: &BTreeSet<User>, locks: &[Subject], look: Look) -> bool {
+        let (mut files, mut sought, mut threads) = (BTreeSet::new(), BTreeSet::new(), BTreeSet::new());
+        for user in users.iter().filter(|it| it.thread != 0) {
+            threads.insert(user.thread);
+            for (file, holding) in locks {
+                files.insert(file.ino);
+                sought.insert(holding.handle);
+                if user.mapped.is_some() || file.has_had_pages.get() {
+                    threads.extend(holding.locks.iter().map(|it| it.pid));
+                }
+            }
+            files.extend(user.mapped);
+            sought.extend(self.handles_of(user.mapped));
+        }
+        let at = self.host.now();
+        let is_known = |seen: &Seen| {
+            seen.sought.is_superset(&sought)
+                && match look {
+                    Look::New => false,
+                    Look::Recent => at - seen.at < RECENT,
+                    Look::Any => at - seen.at < KEPT_FOR,
+                }
+        };
+        threads.retain(|it| !locks.is_empty() && !self.by_thread.borrow().get(it).is_some_and(is_known));
+        if threads.is_empty() {
+            return false;
+        }
+        self.by_thread.borrow_mut().retain(|_, seen| at - seen.at < KEPT_FOR);
+        let looks = threads.iter().map(|&it| self.kernel.lineage(it, files.iter().copied().collect()));
+        for (&thread, lineage) in threads.iter().zip(join_all(looks).await) {
+            let mut all = self.by_thread.borrow_mut();
+            let mut seen = Seen { at: self.host.now(), sought: sought.clone(), lineage };
+            // Two callers that ask about different files must not undo each other's looks.
+            if let Some(earlier) = all.remove(&thread) {
+                let handles = earlier.lineage.into_iter().flat_map(|it| it.handles);
+                seen.lineage.iter_mut().zip([handles]).for_each(|(it, handles)| {
+                    it.handles.extend(handles.filter(|it| !sought.contains(it)));
+                    it.handles.sort_unstable();
+                    it.handles.dedup();
+                });
+                seen.sought.extend(earlier.sought.into_iter().filter(|&it| self.files.opened(it).is_ok()));
+            }
+            all.insert(thread, seen);
+        }
+        true
+    }
+
+    pub fn acts_for(&self, user: User, file: &File, holding: &Holding) -> bool {
+        self.verdict(user, file, holding).unwrap_or(holding.user.counts_as(user))
+    }
+
+    /// `None` if it cannot be told.
+    pub fn verdict(&self, user: User, file: &File, holding: &Holding) -> Option<bool> {
+        let all = self.by_thread.borrow();
+        let of = |thread| all.get(&thread).filter(|it| it.sought.contains(&holding.handle))?.lineage.as_ref();
+        let (own, lockers) = (of(user.thread)?, || holding.locks.iter().map(|it| it.pid));
+        let opener = self.files.opened(holding.handle).ok().and_then(|it| it.user).map(|it| it.thread);
+        // An `flock` can outlast its taker, whose number may then go to a stranger.
+        let may_be_kin = holding.user.counts_as(user)
+            || holding.locks.iter().any(|it| it.owner.family == LockFamily::Fcntl);
+        if own.handles.contains(&holding.handle)
+            || may_be_kin && lockers().chain(opener).any(|it| own.processes.contains(&it))
+        {
+            return Some(true);
+        }
+        // A mapping is inherited unseen. One of the locked file also keeps its lock, without a descriptor.
+        if user.mapped.is_some() || file.has_had_pages.get() {
+            let mapped = self.handles_of(user.mapped);
+            for locker in lockers().map(of) {
+                let Lineage { processes, handles, .. } = locker?;
+                let may_have_inherited = own.processes.first().is_some_and(|it| processes.contains(it));
+                if user.mapped.is_some() && may_have_inherited || handles.iter().any(|it| mapped.contains(it))
+                {
+                    return Some(true);
+                }
+            }
+        }
+        (own.is_whole && lockers().all(|it| it != 0)).then_some(false)
+    }
+
+    fn handles_of(&self, ino: Option<Ino>) -> BTreeSet<Handle> {
+        ino.and_then(|it| self.files.file(it)).map(|it| it.handles.borrow().clone()).unwrap_or_default()
+    }
+}

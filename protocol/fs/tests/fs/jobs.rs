@@ -1,0 +1,169 @@
+//! A lost lock stops the programs that act for it, and not the other jobs of their user (L26, W21, W24).
+
+use larkfs_base::{Bytes, Ino};
+use larkfs_fs::{Access, Client, Error, Handle, Kind, Lineage, Lock, LockFamily, LockOwner, Place};
+use larkfs_world::World;
+
+use crate::cluster::{LEASE_ENDS, Shorthand, Workstation, cluster, new, open_with_token};
+
+const ROOT: Ino = Ino::ROOT;
+const ARTIST: u32 = 1000;
+const OWNER: LockOwner = LockOwner { family: LockFamily::Flock, id: 1 };
+const LOST: Result<(), Error> = Err(Error::LockLost);
+
+/// The parent of all but `CHILD`.
+const SHELL: u32 = 2;
+const HOLDER: u32 = 10;
+const CHILD: u32 = 11;
+/// It has been sent the lock's descriptor.
+const HEIR: u32 = 12;
+/// Its descriptors cannot be looked at.
+const HIDDEN: u32 = 13;
+const ENDED: u32 = 14;
+const OTHER_JOB: u32 = 20;
+const FATES: [(u32, Result<(), Error>); 6] =
+    [(HOLDER, LOST), (CHILD, LOST), (HEIR, LOST), (HIDDEN, LOST), (ENDED, LOST), (OTHER_JOB, Ok(()))];
+
+/// On node 4, `HOLDER` has locked a file.
+struct Desk {
+    world: World,
+    ws: Vec<Workstation>,
+    lock_file: Ino,
+}
+
+impl Desk {
+    fn new(seed: u64) -> Desk {
+        let (world, ws) = cluster(seed, 5);
+        let desk = Desk { lock_file: ws[0].save(ROOT, "lock", "old".into()), world, ws };
+        let locked = desk.lock(HOLDER, desk.lock_file);
+        let lineage = |processes: &[u32], handles: &[Handle], is_whole| {
+            (processes[0], Lineage { processes: processes.into(), handles: handles.into(), is_whole })
+        };
+        desk.ws[4].kernel.lineages.borrow_mut().extend([
+            lineage(&[SHELL], &[], true),
+            lineage(&[HOLDER, SHELL], &[locked], true),
+            lineage(&[CHILD, HOLDER, SHELL], &[], true),
+            lineage(&[HEIR, SHELL], &[locked], true),
+            lineage(&[HIDDEN, SHELL], &[], false),
+            lineage(&[OTHER_JOB, SHELL], &[], true),
+        ]);
+        desk
+    }
+
+    fn run<T: 'static>(&self, thread: u32, calls: impl AsyncFnOnce(Client) -> T + 'static) -> T {
+        self.ws[4].run(async move |fs| calls(fs.as_user(ARTIST).in_thread(thread)).await)
+    }
+
+    fn lock(&self, thread: u32, ino: Ino) -> Handle {
+        self.run(thread, async move |fs| {
+            let handle = fs.open(ino, Access::Read).await.unwrap();
+            let lock = Lock { owner: OWNER, range: 0..u64::MAX, exclusive: true, pid: thread };
+            fs.lock(handle, lock, false).await.map(|()| handle).unwrap()
+        })
+    }
+
+    fn file_of(&self, thread: u32) -> Ino {
+        self.ws[0].save(ROOT, &thread.to_string(), "old".into())
+    }
+
+    fn write(&self, thread: u32, handle: Handle) -> Result<(), Error> {
+        self.run(thread, async move |fs| {
+            fs.note_author(handle, thread).await;
+            fs.put(handle, Place::At(0), "new".into()).await
+        })
+    }
+
+    fn lose_lock(&self, meanwhile: impl FnOnce()) {
+        self.world.isolate(&self.ws[4].computer);
+        self.ws[1].contest_lock(self.lock_file, OWNER.family);
+        meanwhile();
+        self.world.heal();
+        self.world.run_for(LEASE_ENDS);
+    }
+
+    fn assert_fate(&self, ino: Ino, handle: Handle, fate: Result<(), Error>) {
+        let expected = Bytes::from(if fate.is_ok() { "new" } else { "old" });
+        assert_eq!((self.ws[4].fsync(handle), self.ws[2].contents(ino)), (fate, expected));
+    }
+}
+
+/// The shell has opened each file, so only the writes themselves tell whose they are.
+#[test]
+fn only_the_unsaved_writes_of_its_own_programs_are_dropped() {
+    let desk = Desk::new(1);
+    let files = FATES.map(|(thread, _)| desk.file_of(thread));
+    let handles = files.map(|ino| desk.run(SHELL, async move |fs| open_with_token(&fs, ino).await));
+    FATES.iter().zip(handles).for_each(|(&(thread, _), handle)| desk.write(thread, handle).unwrap());
+    desk.lose_lock(|| ());
+    for ((ino, handle), (_, fate)) in files.into_iter().zip(handles).zip(FATES) {
+        desk.assert_fate(ino, handle, fate);
+    }
+}
+
+#[test]
+fn only_they_are_refused_later_changes() {
+    let desk = Desk::new(2);
+    desk.lose_lock(|| ());
+    for (thread, fate) in FATES {
+        let (ino, name) = (desk.file_of(thread), format!("dir {thread}"));
+        let made =
+            desk.run(thread, async move |fs| fs.make(ROOT, name.as_bytes(), new(Kind::Directory)).await);
+        let written =
+            desk.write(thread, desk.run(SHELL, async move |fs| fs.open(ino, Access::Write).await).unwrap());
+        assert_eq!([made.map(drop), written], [fate; 2], "thread {thread}");
+    }
+}
+
+#[test]
+fn another_job_may_write_the_locked_file_itself() {
+    for writes_first in [false, true] {
+        let desk @ &Desk { lock_file, .. } = &Desk::new(3);
+        let handle = desk.run(OTHER_JOB, async move |fs| open_with_token(&fs, lock_file).await);
+        let write_if = |is_due: bool| _ = is_due.then(|| desk.write(OTHER_JOB, handle).unwrap());
+        write_if(writes_first);
+        desk.lose_lock(|| ());
+        write_if(!writes_first);
+        desk.assert_fate(lock_file, handle, Ok(()));
+    }
+}
+
+#[test]
+fn another_job_keeps_its_own_lock_and_its_handle_on_a_file_that_has_lost_writes() {
+    let desk = Desk::new(4);
+    let (own, log) = (desk.lock(OTHER_JOB, desk.file_of(OTHER_JOB)), desk.file_of(HOLDER));
+    let [holders, others] =
+        [HOLDER, OTHER_JOB].map(|it| desk.run(it, async move |fs| open_with_token(&fs, log).await));
+    desk.write(HOLDER, holders).unwrap();
+    desk.lose_lock(|| ());
+    desk.assert_fate(log, holders, LOST);
+    desk.write(OTHER_JOB, others).unwrap();
+    assert_eq!(desk.run(OTHER_JOB, async move |fs| fs.unlock(own, OWNER, 0..u64::MAX).await), Ok(()));
+    desk.assert_fate(log, others, Ok(()));
+}
+
+/// The holder may have inherited the shell's mapping.
+#[test]
+fn stores_are_dropped_only_if_its_programs_may_have_the_mapping() {
+    for (opener, fate) in [(CHILD, LOST), (SHELL, LOST), (ENDED, LOST), (OTHER_JOB, Ok(()))] {
+        let desk = Desk::new(5);
+        let ino = desk.file_of(opener);
+        let handle = desk.run(opener, async move |fs| fs.open(ino, Access::ReadWrite).await).unwrap();
+        desk.ws[4].fill(ino, handle).unwrap();
+        desk.ws[4].kernel.store(ino, |bytes| bytes.copy_from_slice(b"new"));
+        desk.lose_lock(|| ());
+        desk.assert_fate(ino, handle, fate);
+    }
+}
+
+#[test]
+fn only_they_are_kept_from_seeing_what_has_changed_since_and_nothing_else() {
+    let desk = Desk::new(6);
+    let [changed, same] = [1, 2].map(|it| desk.file_of(it));
+    desk.lose_lock(|| desk.ws[1].close(desk.ws[1].open_emptied(changed)).unwrap());
+    for (thread, fate) in FATES {
+        let look = |ino| {
+            desk.run(thread, async move |fs| fs.check_sight(fs.getattr(ino).await?.stamps.contents).await)
+        };
+        assert_eq!([look(changed), look(same)], [fate, Ok(())], "thread {thread}");
+    }
+}
