@@ -1607,6 +1607,15 @@ These made a loss by having another node write *beside* an absentee's write, whi
 | `kill_writer` in `lost_writes.rs`, and `a_program_mends_no_loss_of_writes_that_came_after_its_open` | The two writes now share a byte. No assertion has changed. | Unjudged |
 | `an_absentees_appends_follow_those_of_others_but_no_other_change` | It is now `…follow_the_writes_of_others_but_no_truncation`. An append follows a write at the end, as in 0b44131a's manual, and a truncation drops it. | Unjudged |
 
+## Tests that changed with level 8
+| Test | Change | Verdict |
+|---|---|---|
+| `a_restore_can_begin_before_every_node_has_been_upgraded` | Deleted. It held a path for clusters of level 6, which this program cannot join. | Unjudged |
+| `builds_talk_only_if_they_mean_the_same_by_a_level_that_both_speak` | It compared pairs of made-up builds. The check now knows its own build, so the table has nine peers, with 0b44131a among them. | Unjudged |
+| The four tests of `datagram/tests.rs` | The same assertions, for each pair of levels. | Unjudged |
+| `both-mounts-write`, and the form `dropped` of `late_writes.py` | Deleted. [mixed-versions.md](mixed-versions.md) names what replaces them. | Unjudged |
+| `packaging/test` | It has lost the default mount's branches, and a look at the reserve guard's tracers. Every assertion for this mount stays. | Unjudged |
+
 ## A move to a free name, with both mounts
 The drill with both mounts failed once in about 200 runs, for an `EIO` from a `rename` with `RENAME_NOREPLACE` on the default mount. A paused node with the new mount had the scene open `O_RDWR`, and had read it.
 That marks the file (B9), and the default mount is documented to refuse any `rename` of a marked file. The checker knew only the new mount's rule, which refuses a move over another file.

@@ -46,7 +46,7 @@ but no longer listens. The next upgrade found it active, and each start of the n
 
 | Trial, in a development build on Debian 12 | Checks passed |
 |---|---|
-| The `.deb` | 20 of 20 |
+| The `.deb`, and the `.rpm` | 20 of 20 each |
 | Samba under CTDB | 8 of 8, and the same 77 of `smbtorture`'s tests as on a local disk |
 | From 0b44131a's package with the default mount, with one machine going back, and one old node killed after the installation | 8 of 8 |
 | From its package with the trial mount, all at once under running programs | 8 of 8 |
