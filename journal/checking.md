@@ -1614,6 +1614,7 @@ These made a loss by having another node write *beside* an absentee's write, whi
 | `builds_talk_only_if_they_mean_the_same_by_a_level_that_both_speak` | It compared pairs of made-up builds. The check now knows its own build, so the table has nine peers, with 0b44131a among them. | Unjudged |
 | The four tests of `datagram/tests.rs` | The same assertions, for each pair of levels. | Unjudged |
 | `both-mounts-write`, and the form `dropped` of `late_writes.py` | Deleted. [mixed-versions.md](mixed-versions.md) names what replaces them. | Unjudged |
+| The checker's own tests | The checker has lost the former default mount's rules, which no run used any more. A crash no longer stands for an unmount, an absence excuses no short copy, and the assertions about that mount have gone. | Unjudged |
 | `packaging/test` | It has lost the default mount's branches, and a look at the reserve guard's tracers. Every assertion for this mount stays. | Unjudged |
 
 ## A move to a free name, with both mounts

@@ -193,7 +193,7 @@ pub enum Call {
         grip: Grip,
         wait: bool,
     },
-    /// A read, or on the new mount a save, which must fail if the session has lost a lock.
+    /// A read, or a save, which must fail if the session has lost a lock.
     Confirm {
         session: Session,
     },
@@ -338,7 +338,7 @@ pub enum OutageKind {
     GuardFrozen,
     /// The guard died too, so the mappings of that time may be stale for good.
     GuardKilled,
-    /// Its mount ended with it, as the default mount does, so the descriptors of that time are dead for good.
+    /// Its mount ended with it, as the former default mount does, so the descriptors of that time are dead for good.
     Unmount,
 }
 
@@ -391,8 +391,6 @@ pub struct History {
     pub outages: Vec<Outage>,
     /// Whether the disks were small enough that "no space" is a right answer.
     pub may_fill: bool,
-    /// The nodes whose calls are judged by the new mount's contract.
-    pub new_mounts: Vec<usize>,
     /// Whether reads went through the kernel's pages, so that one which overlaps a write may show parts of both.
     pub buffered_reads: bool,
 }

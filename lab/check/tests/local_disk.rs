@@ -15,7 +15,6 @@ fn a_local_disk_breaks_no_promise() {
     fs::create_dir(&dir).unwrap();
     // One "node": ext4 lets a read see half of a write, and `fcntl` does not keep threads apart.
     let plan = Plan {
-        new_mount: true,
         nodes: 1,
         workers_per_node: 1,
         pause: Duration::ZERO,

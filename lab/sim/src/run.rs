@@ -66,7 +66,6 @@ pub fn run(scenario: &Scenario) -> Verdict {
 
     let history = History {
         may_fill: may_fill(scenario),
-        new_mounts: (0..scenario.plan.nodes).collect(),
         buffered_reads: scenario.kernel,
         ..History::merge(studio.lines.take(), 0)
     };

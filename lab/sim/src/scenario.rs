@@ -224,7 +224,6 @@ impl Scenario {
         let cramped = !lone_fault && random.u8(..6) == 0;
         let nodes = one_of(random, &[5, 5, 5, 6, 6, 7, 9]);
         let mut plan = Plan {
-            new_mount: true,
             nodes,
             workers_per_node: one_of(random, &[1, 2, 2]),
             pause: millis(one_of(random, &[40, 100, 100, 250])),

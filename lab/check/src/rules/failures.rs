@@ -24,7 +24,6 @@ const WAIT_MAX: Duration = Duration::from_secs(60);
 pub(super) fn check(history: &History, writes: &Writes, report: &mut Report) {
     for event in &history.events {
         let outages = || history.outages.iter().filter(|outage| outage.node == event.node);
-        let is_new_mount = history.new_mounts.contains(&event.node);
         match &event.reply {
             // The keepsakes' rule knows whether the file was finished.
             Some(Reply::Garbage(_)) if matches!(event.call, Call::Fetch { .. }) => {}
@@ -38,22 +37,17 @@ pub(super) fn check(history: &History, writes: &Writes, report: &mut Report) {
             Some(Reply::Failed(fault))
                 if tells_of_dropped_writes(fault) && reports_killed_writers(history, event) => {}
             Some(Reply::Failed(fault))
-                if is_new_mount
-                    && (tells_of_dropped_writes(fault) || is_bus_error(fault))
+                if (tells_of_dropped_writes(fault) || is_bus_error(fault))
                     && overtaken::excuses(history, event) => {}
             Some(Reply::Failed(fault))
                 if is_io_error(fault) && noisy_doors::refuses_a_link(history, event) => {}
             Some(Reply::Failed(fault))
                 if is_io_error(fault) && noisy_doors::was_overtaken(history, event) => {}
-            Some(Reply::Failed(fault)) if is_new_mount && held_copies::excuses(history, event, fault) => {}
+            Some(Reply::Failed(fault)) if held_copies::excuses(history, event, fault) => {}
             Some(Reply::Failed(fault)) if refuses_a_file_left_open(history, event, fault) => {}
             Some(Reply::Failed(fault)) if refuses_a_file_with_pages(history, event, fault) => {}
             Some(Reply::Failed(fault)) => {
-                // The default mount goes with its node.
-                let unmounts = outages()
-                    .filter(|outage| outage.kind == OutageKind::Crash && !is_new_mount)
-                    .map(|&crash| Outage { kind: OutageKind::Unmount, ..crash });
-                let is_excused = outages().copied().chain(unmounts).any(|it| excuses(&it, event, fault));
+                let is_excused = outages().any(|it| excuses(it, event, fault));
                 if event.call == Call::Audit || !is_excused {
                     report.blame(Promise::NoErrors, "a call failed on a healthy node", &[event]);
                 }
@@ -181,7 +175,7 @@ fn refuses_a_file_left_open(history: &History, failed: &Event, fault: &Fault) ->
 /// B9. A scene that is held open `O_RDWR` gets pages when its node reads it, and a mapping of those could be stored to unseen.
 /// If its node then goes, it gets no new name.
 fn refuses_a_file_with_pages(history: &History, failed: &Event, fault: &Fault) -> bool {
-    let Call::Move { from, replace } = failed.call else { return false };
+    let Call::Move { from, .. } = failed.call else { return false };
     let had_pages = |outage: &Outage| {
         let events = || {
             let end = outage.until.min(failed.ended);
@@ -207,7 +201,6 @@ fn refuses_a_file_with_pages(history: &History, failed: &Event, fault: &Fault) -
         && history
             .outages
             .iter()
-            .filter(|it| replace || history.new_mounts.contains(&it.node))
             .any(|it| it.from <= failed.ended && may_hide_writes_from(it, failed) && had_pages(it))
 }
 

@@ -10,7 +10,7 @@ use crate::history::Shared;
 use crate::{Call, Event, History, Nanos, OutageKind, Reply};
 
 /// The "moment" that docs/semantics.md allows a guard that can run again.
-pub(super) const GUARD_WAKING_TIME: Nanos = 500_000_000;
+const GUARD_WAKING_TIME: Nanos = 500_000_000;
 
 pub(super) fn check(history: &History, writes: &Writes, report: &mut Report) {
     for event in &history.events {

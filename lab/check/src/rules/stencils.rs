@@ -3,15 +3,12 @@
 
 use std::collections::BTreeMap;
 
-use super::ledgers::{GUARD_WAKING_TIME, is_guarded};
+use super::ledgers::is_guarded;
 use super::writes::split_point;
 use super::{Promise, Report};
 use crate::content::{self, CELL_BYTES, Mark};
 use crate::history::{Edit, Gaze};
-use crate::{Call, Event, Fault, History, OutageKind, Reply};
-
-/// How long a node that is back may take to tell its kernel the sizes of open files.
-const SIZE_NEWS_TIME: u64 = 6 * GUARD_WAKING_TIME;
+use crate::{Call, Event, Fault, History, Reply};
 
 #[derive(Default)]
 struct Life<'a> {
@@ -80,13 +77,10 @@ impl Contents {
     }
 
     /// A hole may be passed off as data, but never data as a hole.
-    fn explains(&self, gaze: Gaze, reply: &Reply, may_be_short: bool) -> bool {
+    fn explains(&self, gaze: Gaze, reply: &Reply) -> bool {
         let end = self.size();
         match (gaze, reply) {
             (_, &Reply::Size(size)) => size == end,
-            (_, &Reply::Shape { size, digest }) if may_be_short && size < end => {
-                digest == content::digest(&self.bytes[..size as usize], 0)
-            }
             (_, &Reply::Shape { size, digest }) => (size, digest) == (end, self.digest),
             (Gaze::Seek { from, for_data }, &Reply::Offset(found)) => match (found, for_data) {
                 (None, true) => self.is_blank(from, end),
@@ -148,18 +142,11 @@ impl<'a> Life<'a> {
     }
 
     /// For each look, the versions within its bounds that explain it.
-    fn explanations(&self, history: &History, bounds: &[(usize, usize)]) -> Vec<Vec<usize>> {
+    fn explanations(&self, bounds: &[(usize, usize)]) -> Vec<Vec<usize>> {
         let (mut contents, mut found) = (Contents::default(), vec![Vec::new(); self.looks.len()]);
         for version in 0..=self.edits.len() {
-            for (index, &(look, gaze, reply)) in self.looks.iter().enumerate() {
-                let may_be_short = || {
-                    matches!(gaze, Gaze::Pages { .. })
-                        && !history.new_mounts.contains(&look.node)
-                        && is_away(history, look)
-                };
-                if (bounds[index].0..=bounds[index].1).contains(&version)
-                    && contents.explains(gaze, reply, may_be_short())
-                {
+            for (index, &(_, gaze, reply)) in self.looks.iter().enumerate() {
+                if (bounds[index].0..=bounds[index].1).contains(&version) && contents.explains(gaze, reply) {
                     found[index].push(version);
                 }
             }
@@ -173,7 +160,7 @@ impl<'a> Life<'a> {
     fn check(&self, history: &History, report: &mut Report) {
         let bounds: Vec<_> = self.looks.iter().map(|(look, ..)| self.bounds(look)).collect();
         let (writer, mut seen) = (self.edits.first().map(|(event, _)| event.node), Vec::new());
-        let explanations = self.explanations(history, &bounds);
+        let explanations = self.explanations(&bounds);
         for ((&(look, gaze, _), &(saved, newest)), versions) in
             self.looks.iter().zip(&bounds).zip(explanations)
         {
@@ -208,16 +195,4 @@ impl<'a> Life<'a> {
             }
         }
     }
-}
-
-/// Its kernel may then stop at an old size, as docs/semantics.md says.
-fn is_away(history: &History, look: &Event) -> bool {
-    history.outages.iter().any(|outage| {
-        let until = match outage.kind {
-            OutageKind::SickDisk | OutageKind::Unmount => return false,
-            OutageKind::Crash => outage.until,
-            _ => outage.until.saturating_add(SIZE_NEWS_TIME),
-        };
-        outage.node == look.node && outage.from <= look.ended && look.began <= until
-    })
 }

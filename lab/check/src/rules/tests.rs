@@ -47,13 +47,7 @@ fn violations_despite(kind: OutageKind, node: usize, steps: &[Step]) -> Vec<Prom
         }
     });
     let outages = vec![Outage { node, kind, from: 0, until: 1000 }];
-    let report = check(&History {
-        events: timed.collect(),
-        outages,
-        may_fill: false,
-        new_mounts: vec![],
-        buffered_reads: false,
-    });
+    let report = check(&History { events: timed.collect(), outages, may_fill: false, buffered_reads: false });
     report.violations.iter().map(|violation| violation.promise).collect()
 }
 
@@ -229,32 +223,24 @@ fn a_change_in_doubt_may_not_apply_minutes_and_many_changes_later() {
             Event { node, call, began, ended: began + 5, reply }
         });
         let outages = vec![Outage { node: DOOMED, kind: OutageKind::Crash, from: 0, until: 1000 }];
-        check(&History {
-            events: timed.collect(),
-            outages,
-            may_fill: false,
-            new_mounts: vec![],
-            buffered_reads: false,
-        })
-        .violations
-        .is_empty()
+        check(&History { events: timed.collect(), outages, may_fill: false, buffered_reads: false })
+            .violations
+            .is_empty()
     };
     assert!(is_clean(0) && !is_clean(2));
 }
 
 #[test]
 fn only_the_first_use_of_a_directory_from_before_an_unmount_may_fail_late() {
-    let is_clean = |kind, last_used_at, new_mounts| {
+    let is_clean = |kind, last_used_at| {
         let event = |call, reply| Event { node: 0, call, began: 9_000_000_000, ended: 9_000_000_005, reply };
         let failure = Some(Reply::Failed(Fault::DeadDirectory { last_used_at }));
         let events = vec![event(Call::Step("open".into()), failure), event(Call::Audit, DONE)];
         let outages = vec![Outage { node: 0, kind, from: 10, until: 20 }];
-        check(&History { events, outages, new_mounts, ..History::default() }).violations.is_empty()
+        check(&History { events, outages, ..History::default() }).violations.is_empty()
     };
-    for kind in [OutageKind::Unmount, OutageKind::Crash] {
-        assert!(is_clean(kind, 5, vec![]) && !is_clean(kind, 25, vec![]));
-    }
-    assert!(!is_clean(OutageKind::Crash, 5, vec![0]) && !is_clean(OutageKind::Absence, 5, vec![]));
+    assert!(is_clean(OutageKind::Unmount, 5) && !is_clean(OutageKind::Unmount, 25));
+    assert!(!is_clean(OutageKind::Crash, 5) && !is_clean(OutageKind::Absence, 5));
 }
 
 /// Some calls are not recorded, such as the `close` of a descriptor that is dropped.
@@ -265,7 +251,7 @@ fn but_not_after_a_rest_as_long_as_a_hang() {
         let event = |call, reply| Event { node: 0, call, began: 2 * HOUR, ended: 2 * HOUR, reply };
         let failure = Some(Reply::Failed(Fault::DeadDirectory { last_used_at }));
         let events = vec![event(Call::Step("open".into()), failure), event(Call::Audit, DONE)];
-        let outages = vec![Outage { node: 0, kind: OutageKind::Crash, from: HOUR, until: HOUR + 1 }];
+        let outages = vec![Outage { node: 0, kind: OutageKind::Unmount, from: HOUR, until: HOUR + 1 }];
         check(&History { events, outages, ..History::default() }).violations.is_empty()
     };
     assert!(is_clean(HOUR - 1) && !is_clean(0));
@@ -279,15 +265,9 @@ fn a_call_that_hangs_on_a_healthy_node_is_caught_though_the_node_crashes_later()
         Event { node: 0, call: Call::Audit, began: 2 * HOUR, ended: 2 * HOUR + 5, reply: DONE },
     ];
     let is_clean = |outages| {
-        check(&History {
-            events: events.clone(),
-            outages,
-            may_fill: false,
-            new_mounts: vec![],
-            buffered_reads: false,
-        })
-        .violations
-        .is_empty()
+        check(&History { events: events.clone(), outages, may_fill: false, buffered_reads: false })
+            .violations
+            .is_empty()
     };
     assert!(!is_clean(Vec::new()));
     let crash = Outage { node: DOOMED, kind: OutageKind::Crash, from: HOUR, until: HOUR + 1000 };
@@ -393,9 +373,7 @@ fn only_a_node_that_was_away_for_ten_minutes_may_lose_an_open_file() {
         let event = |call, reply| Event { node: 0, call, began: until, ended: until + 5, reply };
         let events = vec![event(Call::Reread { mark: A }, Some(reply)), event(Call::Audit, DONE)];
         let outages = vec![Outage { node: 0, kind: OutageKind::Absence, from: 0, until }];
-        check(&History { events, outages, may_fill: false, new_mounts: vec![], buffered_reads: false })
-            .violations
-            .is_empty()
+        check(&History { events, outages, may_fill: false, buffered_reads: false }).violations.is_empty()
     };
     let stale = || Reply::Failed(Fault::Refused("stale".into()));
     assert!(is_clean(601, stale()) && is_clean(601, Reply::Holds(A)));
@@ -436,7 +414,6 @@ fn or_one_whose_writer_has_found_no_room() {
             events: events.collect(),
             outages: Vec::new(),
             may_fill: true,
-            new_mounts: vec![],
             buffered_reads: false,
         })
         .violations
@@ -508,9 +485,7 @@ fn an_fsync_may_report_the_writes_of_killed_programs_but_not_for_ever() {
         events.extend_from_slice(saves);
         events.sort_by_key(|event| event.began);
         let outages = kinds.iter().map(|&kind| Outage { node: 0, kind, from: 0, until: 1000 }).collect();
-        check(&History { events, outages, may_fill: true, new_mounts: vec![], buffered_reads: false })
-            .violations
-            .is_empty()
+        check(&History { events, outages, may_fill: true, buffered_reads: false }).violations.is_empty()
     };
     let (both, report) = ([OutageKind::Absence, OutageKind::Crash], save(32, 2, false, &eio));
     assert!(is_clean(&both, &[save(31, 2, false, &full), report.clone()]));
@@ -536,15 +511,9 @@ fn a_full_cluster_may_refuse_a_save_but_not_a_read_or_a_delete() {
     let is_clean = |call| {
         let event = |call, reply| Event { node: 0, call, began: 0, ended: 5, reply };
         let events = vec![event(call, Some(Reply::Failed(Fault::NoSpace))), event(Call::Audit, DONE)];
-        check(&History {
-            events,
-            outages: Vec::new(),
-            may_fill: true,
-            new_mounts: vec![],
-            buffered_reads: false,
-        })
-        .violations
-        .is_empty()
+        check(&History { events, outages: Vec::new(), may_fill: true, buffered_reads: false })
+            .violations
+            .is_empty()
     };
     assert!(is_clean(Call::Keep { mark: A }));
     assert!(!is_clean(Call::Fetch { mark: A }) && !is_clean(Call::Discard { mark: A }));
@@ -641,14 +610,13 @@ fn a_sick_disk_excuses_no_short_copy_no_lost_lock_and_no_needless_refusal() {
             Some(reply),
         )
     };
-    let histories = [
-        (vec![a, b, edit(Edit::Save), short_copy], Promise::Copies),
-        (vec![lock(victim, Reply::Failed(Fault::LockLost))], Promise::NoErrors),
-    ];
-    for (steps, promise) in histories {
-        assert_eq!(broken_despite(OutageKind::Absence, victim, &steps), []);
-        assert_eq!(broken_despite(OutageKind::SickDisk, victim, &steps), [promise]);
+    let (copying, locking) =
+        ([a, b, edit(Edit::Save), short_copy], [lock(victim, Reply::Failed(Fault::LockLost))]);
+    for kind in [OutageKind::Absence, OutageKind::SickDisk] {
+        assert_eq!(broken_despite(kind, victim, &copying), [Promise::Copies]);
     }
+    assert_eq!(broken_despite(OutageKind::Absence, victim, &locking), []);
+    assert_eq!(broken_despite(OutageKind::SickDisk, victim, &locking), [Promise::NoErrors]);
 
     // A lock that was refused can be in another's way only if it was first granted, and then lost with a lease.
     let refusals = [lock(victim, Reply::Denied), lock(victim + 1, Reply::Denied)];
@@ -671,16 +639,14 @@ fn only_a_descriptor_from_before_a_crash_may_find_its_mount_dead() {
         let look = Call::Look { id: 0, gaze: Gaze::Pages { opened_at, by_copy: false } };
         let events = vec![event(look, Some(Reply::Failed(Fault::Disconnected))), event(Call::Audit, DONE)];
         let outages = vec![Outage { node: 0, kind: OutageKind::Crash, from: 10, until: 20 }];
-        check(&History { events, outages, may_fill: false, new_mounts: vec![], buffered_reads: false })
-            .violations
-            .is_empty()
+        check(&History { events, outages, may_fill: false, buffered_reads: false }).violations.is_empty()
     };
     assert!(is_clean(5) && !is_clean(25));
 }
 
 #[test]
 fn a_save_may_fail_only_if_another_node_rewrote_the_file_while_its_own_was_away() {
-    let is_clean = |file, rival: Option<usize>, absentee: usize, new_mount| {
+    let is_clean = |file, rival: Option<usize>, absentee: usize| {
         let eio = Some(Reply::Failed(Fault::Other(rustix::io::Errno::IO.to_string())));
         let rewrite = rival.map(|node| (node, Call::Write { file, session: 2, cell: 1, mark: B }, DONE));
         let ending = [(0, Call::Save { session: 1, close: true }, eio), (0, Call::Audit, DONE)];
@@ -693,26 +659,19 @@ fn a_save_may_fail_only_if_another_node_rewrote_the_file_while_its_own_was_away(
             reply,
         });
         let outages = vec![Outage { node: absentee, kind: OutageKind::Absence, from: 16, until: 28 }];
-        check(&History {
-            events: events.collect(),
-            outages,
-            may_fill: false,
-            new_mounts: if new_mount { vec![0, 1] } else { vec![] },
-            buffered_reads: false,
-        })
-        .violations
-        .is_empty()
+        check(&History { events: events.collect(), outages, may_fill: false, buffered_reads: false })
+            .violations
+            .is_empty()
     };
-    assert!(is_clean(LEDGER, Some(1), 0, true));
-    assert!(!is_clean(LEDGER, None, 0, true) && !is_clean(LEDGER, Some(0), 0, true));
-    assert!(!is_clean(LEDGER, Some(1), 1, true) && !is_clean(LOG, Some(1), 0, true));
-    assert!(!is_clean(LEDGER, Some(1), 0, false));
+    assert!(is_clean(LEDGER, Some(1), 0));
+    assert!(!is_clean(LEDGER, None, 0) && !is_clean(LEDGER, Some(0), 0));
+    assert!(!is_clean(LEDGER, Some(1), 1) && !is_clean(LOG, Some(1), 0));
 }
 
 #[test]
 fn a_scene_may_be_held_back_only_if_its_node_went_with_it_open_and_read() {
     const SECONDS: u64 = 1_000_000_000;
-    let is_move_excused = |steps: &[Step], replace, new_mounts| {
+    let is_move_excused = |steps: &[Step], replace| {
         let publish = (DOOMED, Call::Publish { to: LEFT, mark: A, replace: true }, DONE);
         let refused = Some(Reply::Failed(rustix::io::Errno::IO.into()));
         let ending = [(0, Call::Move { from: LEFT, replace }, refused), (0, Call::Audit, DONE)];
@@ -726,29 +685,18 @@ fn a_scene_may_be_held_back_only_if_its_node_went_with_it_open_and_read() {
         });
         let outages =
             vec![Outage { node: DOOMED, kind: OutageKind::Crash, from: 20 * SECONDS, until: 21 * SECONDS }];
-        check(&History {
-            events: events.collect(),
-            outages,
-            new_mounts,
-            buffered_reads: true,
-            ..History::default()
-        })
-        .violations
-        .is_empty()
+        check(&History { events: events.collect(), outages, buffered_reads: true, ..History::default() })
+            .violations
+            .is_empty()
     };
-    let is_excused = |steps: &[Step]| is_move_excused(steps, true, Vec::new());
+    let is_excused = |steps: &[Step]| is_move_excused(steps, true);
     let reread = |node| (node, Call::Reread { mark: A }, Some(Reply::Holds(A)));
     let load = || (DOOMED, Call::Load { at: LEFT }, Some(Reply::Holds(A)));
     let hold = || (DOOMED, Call::hold(A), DONE);
     assert!(is_excused(&[hold(), reread(DOOMED)]) && is_excused(&[hold(), load()]));
     assert!(!is_excused(&[hold()]) && !is_excused(&[load()]) && !is_excused(&[hold(), reread(1)]));
     assert!(!is_excused(&[hold(), reread(DOOMED), (DOOMED, Call::let_go_of(A), DONE)]));
-    let to_free_name = |new_mounts| is_move_excused(&[hold(), reread(DOOMED)], false, new_mounts);
-    assert_eq!(
-        [vec![DOOMED], vec![0, DOOMED], vec![0], Vec::new()].map(to_free_name),
-        [true, true, false, false]
-    );
-    assert!(!is_move_excused(&[hold()], false, vec![0, DOOMED]));
+    assert!(is_move_excused(&[hold(), reread(DOOMED)], false) && !is_move_excused(&[hold()], false));
 }
 
 #[test]
@@ -792,7 +740,6 @@ fn a_copy_may_be_refused_only_at_a_lapse_in_which_its_file_has_changed() {
             events: vec![event(edit(Edit::Save), edited_at), event(copy, 300)],
             outages: absent.iter().map(away).collect(),
             may_fill: false,
-            new_mounts: vec![0, 1],
             buffered_reads: true,
         };
         super::held_copies::excuses(&history, &history.events[1], &errno.into())

@@ -44,7 +44,6 @@ pub struct Plan {
     /// changes, scene reads, counters, keepsakes, directories, labels, held scenes, range locks, sheets,
     /// stencils, symbolic links and loans.
     pub mix: [u32; 16],
-    pub new_mount: bool,
 }
 
 impl Plan {

@@ -31,9 +31,6 @@ impl<M: Mount, N: Fn(Line)> Worker<M, N> {
     }
 
     async fn use_lock(&self, file: &M::File) -> Result<(), Fault> {
-        if !self.plan.new_mount {
-            return self.mount.read(file, 0, 1).await.map(drop);
-        }
         self.mount.write(file, 0, vec![1]).await?;
         self.mount.fsync(file).await
     }

@@ -93,7 +93,7 @@ pub enum Drill {
     Upgrade,
     /// `larkfs restart`, for which a node is excused nothing
     Restart,
-    /// Like `upgrade`, but by a stop and a start, as on the default mount
+    /// Like `upgrade`, but by a stop and a start, as from the former default mount
     UpgradeByStops,
 }
 

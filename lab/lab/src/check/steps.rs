@@ -120,7 +120,6 @@ impl Recorder {
     fn open(&self) -> Result<(Recording, PathBuf, Plan)> {
         self.seed.into_iter().for_each(fastrand::seed);
         let plan = Plan {
-            new_mount: true,
             nodes: self.nodes,
             workers_per_node: self.load.workers,
             pause: Duration::from_millis(self.load.pause_ms),
@@ -141,9 +140,7 @@ pub fn read_records(records: &[PathBuf]) -> Result<Vec<Line>> {
 
 /// Has a history judged as one of real mounts.
 pub fn on_these_mounts(history: History) -> History {
-    let nodes = history.events.iter().map(|event| event.node + 1).max().unwrap_or(0);
-    let new_mounts = (0..nodes).collect();
-    History { new_mounts, buffered_reads: true, ..history }
+    History { buffered_reads: true, ..history }
 }
 
 impl Step {
@@ -169,9 +166,7 @@ impl Step {
                     None => is_dismissed.load(Ordering::Relaxed),
                 };
                 let part = locks.map_or(Part::All, |only| if only { Part::Locks } else { Part::AllButLocks });
-                if plan.new_mount {
-                    part.become_its_user()?;
-                }
+                part.become_its_user()?;
                 thread::scope(|scope| {
                     if part != Part::Locks {
                         scope.spawn(|| recording.watch(&dir, plan, recorder.node, is_over));
