@@ -12,3 +12,6 @@ Open, and not traced. No fix has been tried, and no test shows it.
 
 The same mix showed it once in eight more runs. The node's only warning was that writes to the file had failed, so it is a fence of the whole file, and not by a witness.
 By reading, a commit of the default mount has then overtaken this node's basis. How it could was not found. The `pwrite` has the inode's lock while it waits for a fill, which makes each recall 250 ms longer.
+
+The first mix was not kept, so `upgrade/mapper_writes_from_its_mapping.py` was written from this page. It held in seven runs of seven beside three nodes of 0b44131a's default mount, and in seven of seven with this mount alone.
+It has never shown the bug, so that is weak evidence. If the reading above is right, the bug needs a node of that mount, and so ends with the upgrade.
