@@ -18,7 +18,11 @@ Every program that shares a log through io_uring would get errors with no fault.
 **The old mount read the caller's ring,** and so passed `ring_appends_are_refused.py` and `overtaken_ring_append.py`. That is no cure: an entry may be used again as soon as it has been submitted.
 It put a plain write in the wrong place in `ring_write_beside_its_twin.py same_file`, which passes now, and it still refused `entry_reused`. Its attempts to tell those apart had failed ([W18](bugs/W18-ring-appends-are-refused.md)). An error is better than a silent wrong place.
 
-**AIO is not forced in the same way.** Its control blocks stay in the caller's memory during `io_submit`, so a call with one write shows its flags for certain. Reading them can wait for that process's address space, and so for this node. It was not built, and those two rows stay open for AIO.
+**Two forms had a cure after all.** `writes/overtaken_write_with_flags.py` shows both.
+- AIO's control blocks stay in the caller's memory during `io_submit`, and Linux carries out one at a time. So the node reads them (`mount/linux/submissions.rs`), and believes them if all the call's writes agree.
+  An errand does that, since it can wait for the caller's address space.
+- A write through `O_APPEND` at the kernel's very end was taken for an append with no look at its call. With `RWF_NOAPPEND`, it then landed behind another machine's unsaved append. Every write through `O_APPEND` is now looked at.
+  An append of 100 bytes took 17, 17 and 17 µs before, and 29, 32 and 29 µs after (medians, development builds, in turn).
 
 ## The position after an append (W3)
 The same step chooses the position before any request, and the answer carries only a count. The old mount put three forms right by tracing the caller. To fail the append instead would give errors to every shared log, for a position that its writers seldom use.

@@ -252,6 +252,10 @@ impl Kernel for Linux {
         Box::pin(async { None })
     }
 
+    fn submitted_writes(&self, _: Origin) -> Finished<Vec<Option<bool>>> {
+        Box::pin(async { Vec::new() })
+    }
+
     fn process_of(&self, thread: u32) -> Option<u32> {
         Some(thread)
     }

@@ -190,15 +190,21 @@ pub async fn system_call(host: Host, thread: u32) -> SystemCall {
             ) => return SystemCall::PLAIN_WRITE,
             Ok(number @ (libc::SYS_writev | libc::SYS_pwritev | libc::SYS_pwritev2)) => {
                 let flags = argument(6).filter(|_| number == libc::SYS_pwritev2).unwrap_or(0) as i32;
-                let appends = (flags & (libc::RWF_APPEND | libc::RWF_NOAPPEND) != 0)
-                    .then_some(flags & libc::RWF_APPEND != 0);
-                return SystemCall::Write { parts: argument(3).unwrap_or(0) as u32, appends };
+                return SystemCall::Write {
+                    parts: argument(3).unwrap_or(0) as u32,
+                    appends: append_flag(flags),
+                };
             }
             Ok(_) => return SystemCall::Other,
             // It is "running" until it has gone to sleep on its request.
             Err(_) => host.sleep(FALLING_ASLEEP_TIME).await,
         }
     }
+}
+
+/// Whether a write's own flags have it append, if they say.
+pub(super) fn append_flag(flags: i32) -> Option<bool> {
+    (flags & (libc::RWF_APPEND | libc::RWF_NOAPPEND) != 0).then_some(flags & libc::RWF_APPEND != 0)
 }
 
 /// Otherwise one loan of priority could be taken for the thread's own policy.

@@ -1,8 +1,8 @@
 //! Requests that go by the kernel's copy of the size.
 //!
 //! A request says whether its descriptor has `O_APPEND`, but not whether its call has `RWF_APPEND` or `RWF_NOAPPEND`. The
-//! kernel aims an append at its own size, so a write that aims elsewhere is none. The flags matter only if it aims at a size
-//! that another machine has just made false, and only then is its system call looked at. That shows no flags for AIO and
+//! kernel aims an append at its own size, so a write that aims elsewhere is none. Without `O_APPEND`, the flags matter only if it
+//! aims at a size that another machine has just made false, and only then is its system call looked at. That shows no flags for
 //! io_uring, so such a request is refused if they would make a difference.
 //!
 //! `O_APPEND` is believed until its handle has been seen to write in place. Nearly all such writes are appends, and those of a
@@ -85,17 +85,15 @@ impl Vfs {
         let (former, offset) = (&pages.writing.former_ends, aim.start);
         let may_append = self.may_append(origin, pages, offset).await;
         former.next_piece.take();
-        let is_in_doubt = former.overriding.borrow().contains(&handle);
-        let is_clear = match has_o_append {
-            true if is_in_doubt => may_append && self.is_end(pages, handle, offset).await?,
-            true => self.kernel_sizes(pages.vnode()) == (offset..=offset),
-            false => !may_append || self.is_end(pages, handle, offset).await?,
+        let call = match !has_o_append && (!may_append || self.is_end(pages, handle, offset).await?) {
+            true => SystemCall::PLAIN_WRITE,
+            false => self.call_of_write(origin, former, handle, has_o_append).await,
         };
-        let call = if is_clear { SystemCall::PLAIN_WRITE } else { self.kernel.system_call(origin).await };
+        let is_in_doubt = may_append && former.overriding.borrow().contains(&handle);
         let appends = match call {
             SystemCall::Write { appends, .. } => appends.unwrap_or(has_o_append),
             // io_uring may write on a thread's way out of any call.
-            _ if has_o_append && !(is_in_doubt && may_append) => may_append,
+            _ if has_o_append && (!is_in_doubt || self.is_end(pages, handle, offset).await?) => may_append,
             _ if !Box::pin(self.could_have_come_first(pages, handle, aim)).await => {
                 pages.writing.contest.renew(self.host.now());
                 Box::pin(self.settle_unasked(pages.vnode())).await;
@@ -114,6 +112,24 @@ impl Vfs {
         former.overriding.borrow_mut().extend((has_o_append && !appends).then_some(handle));
         former.next_piece.set(appends.then_some((aim.end, origin.thread)));
         Ok(if appends { Place::End } else { Place::At(offset) })
+    }
+
+    /// An `io_submit` is as good as a plain call, if all of its writes would go the same way.
+    async fn call_of_write(
+        &self,
+        origin: Origin,
+        former: &FormerEnds,
+        handle: Handle,
+        has_o_append: bool,
+    ) -> SystemCall {
+        let call = self.kernel.system_call(origin).await;
+        if call != (SystemCall::Unknown { is_asynchronous: true }) {
+            return call;
+        }
+        let writes = self.kernel.submitted_writes(origin).await;
+        let mut ways = BTreeSet::from_iter(writes.into_iter().map(|it| it.unwrap_or(has_o_append)));
+        former.overriding.borrow_mut().extend((has_o_append && ways.contains(&false)).then_some(handle));
+        if ways.len() == 1 { SystemCall::Write { parts: 1, appends: ways.pop_first() } } else { call }
     }
 
     /// For an append that lands behind another machine's save, and so past the size that its call is about to set. A further
