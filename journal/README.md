@@ -44,6 +44,8 @@ Read these first.
 - [raft-storage.md](raft-storage.md): All of a node's Raft groups share two log files and one checkpoint. A damaged replica is erased and copied again, never patched.
 - [elections.md](elections.md): Raft groups send no heartbeats. Leases and complaints start elections, so an idle group costs nothing.
 - [busy-snapshots.md](busy-snapshots.md): A replica of a large, busy shard never caught up. The snapshot is now renewed while it is being copied.
+- [timelines.md](timelines.md): A replica gives up a committed entry only to a history that has it.
+- [two-histories.md](two-histories.md): Only an operator chooses between two histories, and `--new` looks for a cluster first.
 - [old-disks.md](old-disks.md): A disk that comes back old catches up before it votes. One narrow case cannot be told from a power cut, and remains.
 - [leases.md](leases.md): A lease ends in two committed steps, once a majority's grants have run out. Renewals never wait for a connection.
 - [expired-leases.md](expired-leases.md): A recall stops waiting as soon as a lease has expired, which takes one commit out of a failover on slow disks.

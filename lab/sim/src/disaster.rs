@@ -12,7 +12,7 @@ use larkfs_base::{Ino, NodeId};
 use larkfs_check::OutageKind;
 use larkfs_fs::{Client, Error, Kind};
 use larkfs_map::Petition;
-use larkfs_node::{Node, RefoundError, Verdict as Health, refound};
+use larkfs_node::{Node, RefoundError, Verdict as Health, plight, refound};
 use larkfs_operator::{Condition, Place};
 use larkfs_world::{Computer, DiskImage, Outcome};
 
@@ -277,6 +277,11 @@ fn ask_to_refound(studio: &mut Studio, all_are_on: bool) -> Option<(Refounded, C
 
 /// What `larkfs accept-loss --yes` does.
 fn accept_loss(studio: &mut Studio) -> Result<BTreeSet<String>, String> {
+    // It is also run on each machine that asks for that, because a founding has lacked its later changes.
+    for computer in studio.stations.iter().map(|it| &it.computer).filter(|it| it.is_running()) {
+        let rpc = computer.rpc();
+        drop(computer.spawn(async move { plight(&rpc, true).await }));
+    }
     let (outcome, computer) = ask_to_refound(studio, true).ok_or("no machine has its data")?;
     studio.tick_until(STAGE_LIMIT, |_| outcome.is_ready() || !computer.is_running());
     if outcome.take().ok_or("the command never answered")?? {

@@ -241,6 +241,10 @@ pub enum Command {
         /// up with an empty disk need not be named.
         #[arg(long, value_name = "NODE", value_delimiter = ',')]
         gone: Vec<String>,
+        /// After a restore has left two histories, go on in the one that this node has, and give up the other. Every
+        /// node restarts.
+        #[arg(long, value_name = "NODE", value_delimiter = ',')]
+        keep: Vec<String>,
         // It lets the cluster carry on after a loss, so there is no gain to measure. It is off, and `gone` is
         // empty, because data that is given up may be on a disk that could still return. Give them once the
         // disks are known to be gone for good. See journal/lost-data.md.
@@ -293,7 +297,7 @@ impl Command {
         match self {
             Command::Status { survey, via } => return status::print(&via, survey),
             Command::Fsck(via) => return check::run(&via),
-            Command::AcceptLoss { gone, yes, via } => return loss::run(&via, &gone, yes),
+            Command::AcceptLoss { gone, keep, yes, via } => return loss::run(&via, &gone, &keep, yes),
             Command::Restore { from, json, path } => return block_on(restore::restore(&path, from, json)),
             Command::Backup { dest, keep, verify, via } => {
                 return block_on(backup::run(&via, &dest, keep.into(), verify));

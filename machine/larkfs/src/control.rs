@@ -52,6 +52,15 @@ pub enum Request {
         gone: Vec<String>,
         is_confirmed: bool,
     },
+    /// Not a field of the above, which an older node would ignore.
+    RefoundKeeping {
+        gone: Vec<String>,
+        keep: Vec<String>,
+        is_confirmed: bool,
+    },
+    Plight {
+        yields: bool,
+    },
     Petition(Petition),
     PrepareForSleep,
     Wake,

@@ -20,7 +20,7 @@ const DEFAULT_CACHE_BYTES_MAX: u64 = 1 << 30;
 pub const ONE_DISK: &str = "a node has one data directory: to use several disks, join them with LVM or RAID";
 
 #[derive(Args)]
-#[command(group = ArgGroup::new("entry").required(true))]
+#[command(group = ArgGroup::new("entry").required(true).multiple(true))]
 pub struct NodeOptions {
     /// Read options from FILE, as `name = value` lines. Flags and the environment override it.
     #[arg(long, env = "LARKFS_CONFIG", value_name = "FILE")]
@@ -40,7 +40,8 @@ pub struct NodeOptions {
     // It founds the cluster, so there is no gain to measure. It is off because a machine whose disk had been
     // replaced would found a second, empty cluster. Turn it on once, on the very first machine. See
     // journal/bugs/S3-a-seed-keeps-members-down.md.
-    /// Found a cluster, unless the data directory already belongs to one.
+    /// Found a cluster, unless the data directory already belongs to one, or one is calling at this address. With --join
+    /// too, only once all those nodes have said that they have none.
     #[arg(long, env = "LARKFS_NEW", group = "entry")]
     pub new: bool,
     /// Join the cluster of these nodes. One that answers is enough.
@@ -127,7 +128,7 @@ impl NodeOptions {
     }
 
     pub fn config(&self, disk: &DataDirectory, seeds: Vec<SocketAddr>) -> Result<Config> {
-        let entry = if self.new { Entry::New } else { Entry::Join(seeds) };
+        let entry = if self.new { Entry::NewUnlessFound(seeds) } else { Entry::Join(seeds) };
         let host_name = || rustix::system::uname().nodename().to_string_lossy().into_owned();
         let capacity_bytes =
             self.capacity_on(disk.space().context("cannot tell the size of the disk")?.total_bytes);

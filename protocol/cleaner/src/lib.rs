@@ -55,6 +55,8 @@ struct Shared {
     verifications: RefCell<BTreeMap<ShardId, Verification>>,
     /// About how often each manager verifies all its segments, with no cause for doubt.
     scrub_period: Duration,
+    /// Until it says so, this disk may have files that a restore has made their shards forget.
+    is_history_proven: Box<dyn Fn() -> bool>,
 }
 
 impl Cleaner {
@@ -65,6 +67,7 @@ impl Cleaner {
         log: &Log,
         managers: &Managers,
         scrub_period: Duration,
+        is_history_proven: impl Fn() -> bool + 'static,
     ) {
         let cleaner = Cleaner(Rc::new(Shared {
             view: view.clone(),
@@ -76,6 +79,7 @@ impl Cleaner {
             garbage: RefCell::default(),
             verifications: RefCell::default(),
             scrub_period,
+            is_history_proven: Box::new(is_history_proven),
         }));
         cleaner.serve_copies();
         cleaner.serve_fates();

@@ -64,6 +64,7 @@ pub struct Progress {
     /// Those whose disks are full short of their capacity.
     nodes_squeezed: Vec<NodeId>,
     nodes_with_missing_shards: Vec<NodeId>,
+    nodes_with_other_history: Vec<NodeId>,
     /// By the latest reports, however old their maps.
     pub shards_unmanaged: usize,
     pub are_shards_managed: bool,
@@ -103,6 +104,7 @@ impl Progress {
             live_bytes: 0,
             nodes_squeezed: Vec::new(),
             nodes_with_missing_shards: Vec::new(),
+            nodes_with_other_history: Vec::new(),
             shards_unmanaged: shards_unmanaged(map, reports),
             are_shards_managed: true,
             are_shards_settled: true,
@@ -121,6 +123,7 @@ impl Progress {
                 progress.nodes_opening.push(*node);
             }
             progress.nodes_with_missing_shards.extend(report.has_missing_shard.then_some(node));
+            progress.nodes_with_other_history.extend(report.keeps_other_history.then_some(node));
             progress.nodes_lagging.extend(report.lagging_replica.map(|(_, node)| node));
             let far_end = report.bad_path.filter(|&peer| map.is_up(peer));
             progress.bad_paths.extend(far_end.map(|peer| (peer.min(*node), peer.max(*node))));
@@ -237,6 +240,11 @@ impl Health {
                     format!("no room to rebuild in, so delete files or add nodes: {nodes}"),
                 ),
             }
+        }
+        if !progress.nodes_with_other_history.is_empty() {
+            let nodes = names(map, &progress.nodes_with_other_history);
+            let concern = "these keep changes that a restore has undone, so run `larkfs accept-loss` on each";
+            health.raise(Verdict::Degraded, format!("{concern}: {nodes}"));
         }
         if !progress.nodes_with_missing_shards.is_empty() {
             let nodes = names(map, &progress.nodes_with_missing_shards);

@@ -6,6 +6,7 @@
 use std::cell::Cell;
 
 use larkfs_base::ReplicaId;
+use larkfs_host::Host;
 use larkfs_host::disk::Disk;
 use larkfs_map::{ClusterMap, Edit, View};
 use larkfs_replica::{Stamp, Stamps};
@@ -13,10 +14,8 @@ use larkfs_replica::{Stamp, Stamps};
 use crate::contacts::has_gone_back;
 use crate::lease::majority_of;
 use crate::placement::NODES_MIN;
-use crate::sealed_file;
+use crate::{impasse, sealed_file};
 
-pub const REASON: &str = "the others were restored to a time before this disk's, and it is left as it is; see \"Two histories\" \
-                          in the recovery guide";
 const FILE: &str = "missed-restore";
 
 pub type Seen = Vec<(ReplicaId, Stamp)>;
@@ -30,6 +29,13 @@ pub fn gone_back_min(seats: usize) -> usize {
 pub fn read(disk: &dyn Disk, me: ReplicaId) -> Seen {
     let noted: Option<(ReplicaId, Seen)> = sealed_file::read_value(disk, FILE);
     noted.filter(|(by, _)| *by == me).map(|(_, seen)| seen).unwrap_or_default()
+}
+
+/// For a node that goes on all the same. Those stamps would hide later ones.
+pub async fn forget(host: &Host) {
+    if let Err(error) = sealed_file::remove(host, FILE).await {
+        tracing::warn!(%error, "cannot delete the file `{FILE}`");
+    }
 }
 
 /// For a node that has had a lease since it started.
@@ -81,5 +87,5 @@ async fn stop(view: View, seen: Seen) {
     if let Err(error) = sealed_file::write(view.host(), FILE, &(view.replica(), seen)).await {
         tracing::error!(%error, "cannot note why this node stops, so its next start may give up its saves");
     }
-    view.host().machine().halt(REASON);
+    impasse::restart_and_wait(view.rpc()).await;
 }

@@ -12,6 +12,8 @@ use crate::Lodging;
 pub enum Entry {
     /// Founds a cluster, unless the disk already belongs to one.
     New,
+    /// The same, but it first looks for one that misses this machine, or that the nodes which listen there have. It joins that.
+    NewUnlessFound(Vec<SocketAddr>),
     /// Joins the cluster of the nodes that listen there.
     Join(Vec<SocketAddr>),
 }

@@ -176,7 +176,7 @@ impl Metadata {
 
     /// With the attributes of what it leads to, if they came in the same answer.
     pub async fn entry(&self, dir: Ino, name: &Name) -> Result<(Option<Entry>, Option<Attr>)> {
-        if !self.session.is_founded().await {
+        if self.session.is_empty().await? {
             return Ok((None, None));
         }
         if let Some(entry) = self.session.cached_entry(dir, name) {
@@ -211,7 +211,7 @@ impl Metadata {
     }
 
     pub async fn page(&self, dir: Ino, after: Option<&Name>) -> Result<Page> {
-        if !self.session.is_founded().await {
+        if self.session.is_empty().await? {
             return Ok((Vec::new(), true));
         }
         let query = || Query::List { dir, after: after.cloned(), inodes: true };

@@ -40,6 +40,9 @@ pub struct Report {
     /// A shard that it manages, and in which it has met a record that makes no sense.
     #[serde(with = "Since::<8>")]
     pub spoilt_shard: Option<ShardId>,
+    /// Set if what it has set aside has commits that their shards have forgotten.
+    #[serde(with = "Since::<8>")]
+    pub keeps_other_history: bool,
 }
 
 /// How far a store's writes have got, by the numbers of its batches. A store that opens with fewer batches than it

@@ -13,8 +13,8 @@ use larkfs_cache::Cache;
 use larkfs_cleaner::Cleaner;
 use larkfs_council::Membership;
 pub use larkfs_council::{
-    Entry, JoinError, Lodging, RefoundError, Refounding, Settings, Verdict, is_foreign, refound,
-    remembered_cluster, remembered_peers,
+    Entry, JoinError, Lodging, Plight, RefoundError, Refounding, Settings, Verdict, is_foreign, plight,
+    refound, refound_keeping, remembered_cluster, remembered_peers,
 };
 use larkfs_fs::Client;
 use larkfs_history::History;
@@ -122,7 +122,9 @@ impl Node {
         membership.replicas().reserve_room_with(move |bytes| reserver.reserve_for_metadata(bytes));
         store.limit_upkeep(config.background_rate);
         let repair = Repair::start(&view, &store, config.scrub_period);
-        Cleaner::start(&view, &store, &repair, &log, &managers, config.scrub_period);
+        let member = membership.clone();
+        let is_history_proven = move || member.is_history_proven();
+        Cleaner::start(&view, &store, &repair, &log, &managers, config.scrub_period, is_history_proven);
         let operator = Operator::start(&view, &client, &cache, &log, &managers, &store);
         Ok(Node(Rc::new(Parts { membership, view, log, cache, client, operator, history })))
     }

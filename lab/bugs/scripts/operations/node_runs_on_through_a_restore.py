@@ -1,7 +1,7 @@
 """One node of five saves, and is paused while the others go back to copies from before that.
 
-With `last_save` it has made one save, just before its pause. Exits 1 if it goes on without that.
-With `undone` it stops, and the others get their later disks back. Exits 1 if the five do not start.
+With `last_save` it has made one save, just before its pause. With `undone` the others then get their later disks back.
+Exits 1 if it does not wait for the operator, or if `accept-loss --keep` does not bring all five back with its saves.
 With `control` too, it is off where it would be paused."""
 
 import os
@@ -16,6 +16,7 @@ from fleet import IS_CONTROL, judge
 
 ALL, FOUR = range(5), range(4)
 IS_UNDONE = "undone" in sys.argv
+SAVES = [f"tuesday{number}" for number in range(50 if IS_UNDONE else 1)]
 
 
 def case(cluster):
@@ -40,8 +41,8 @@ def case(cluster):
     time.sleep(8), send(signal.SIGSTOP, ALL), time.sleep(0.05)
     each(lambda it: run("cp", "-a", data(it), cluster.disk(it) / "monday"), FOUR)
     send(signal.SIGCONT, ALL)
-    for number in range(50 if IS_UNDONE else 1):
-        Path(cluster.mounts[4], f"tuesday{number}").write_text("tuesday")
+    for name in SAVES:
+        Path(cluster.mounts[4], name).write_text("tuesday")
     time.sleep(IS_UNDONE)
     kill([4]) if IS_CONTROL else send(signal.SIGSTOP, [4])
     kill(FOUR)
@@ -54,18 +55,22 @@ def case(cluster):
     each(cluster.start, FOUR)
     if not cluster.wait(lambda: all(map(cluster.is_mounted, FOUR)), 30):
         return 2
+    Path(cluster.mounts[0], "friday").write_text("friday")
     cluster.start(4) if IS_CONTROL else send(signal.SIGCONT, [4])
-    say("the fifth has stopped:", has_stopped := cluster.wait(lambda: has_ended(4), 10))
-    if not IS_UNDONE:
-        return run("ls", cluster.mounts[4], limit=3) == (0, "monday")
-    if not has_stopped:
-        return 2
-    kill(ALL)
-    for index in FOUR:
-        shutil.rmtree(data(index))
-        (cluster.disk(index) / "tuesday").rename(data(index))
-    cluster.start(4), time.sleep(1), each(cluster.start, FOUR)
-    return not cluster.wait(lambda: all(map(cluster.is_mounted, ALL)), 15)
+    say("the fifth waits:", waits := cluster.wait(lambda: "--keep" in run("larkfs", "status", data(4))[1], 30))
+    if not waits or has_ended(4):
+        return True
+    if IS_UNDONE:
+        kill(ALL)
+        for index in FOUR:
+            shutil.rmtree(data(index))
+            (cluster.disk(index) / "tuesday").rename(data(index))
+        cluster.start(4), time.sleep(1), each(cluster.start, FOUR)
+    if not (IS_UNDONE and cluster.wait(lambda: all(map(cluster.is_mounted, ALL)), 5)):
+        say(*run("larkfs", "accept-loss", "--yes", "--keep", "node-4", data(4), limit=150))
+    if not cluster.wait(lambda: all(map(cluster.is_mounted, ALL)), 30):
+        return True
+    return any(run("cat", f"{cluster.mounts[0]}/{name}", limit=30) != (0, "tuesday") for name in SAVES)
 
 
 judge(case, 5, "--capacity", "128MiB", *(() if IS_UNDONE else ("--lost-after", "5")))

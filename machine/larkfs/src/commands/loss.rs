@@ -7,7 +7,7 @@ use std::time::{Duration, Instant};
 
 use anyhow::{Context, Result, anyhow, bail, ensure};
 use larkfs_map::Petition;
-use larkfs_node::{Refounding, Status, Verdict};
+use larkfs_node::{Plight, Refounding, Status, Verdict};
 use larkfs_operator::{Acceptance, Condition, Mendings, Mismatch, NodeState, NodeSummary};
 use serde::Serialize;
 
@@ -79,8 +79,24 @@ impl Naming {
     }
 }
 
-pub fn run(via: &Via, gone: &[String], is_confirmed: bool) -> Result<Exit> {
+pub fn run(via: &Via, gone: &[String], keep: &[String], is_confirmed: bool) -> Result<Exit> {
     let via = &via.by_data_directory()?;
+    if !keep.is_empty() {
+        let ask_nodes =
+            || via.ask(Request::RefoundKeeping { gone: gone.into(), keep: keep.into(), is_confirmed });
+        match explained(via, "asking every node what it holds", ask_nodes)? {
+            Some(refounding) => return refound(via, refounding, is_confirmed),
+            None => eprintln!("larkfs: no node that answers has another history than that"),
+        }
+    } else if let Ok(Some(plight)) = via.ask::<Option<Plight>>(Request::Plight { yields: is_confirmed })
+        && plight.can_yield()
+    {
+        if !is_confirmed {
+            return report_plight(via, plight);
+        }
+        eprintln!("larkfs: gave up the changes that only this node's disk had");
+        explained(via, "waiting for this node to join", || council::await_joining(via))?;
+    }
     // A node that is waiting for its cluster has no status.
     let health = || via.ask::<Status>(Request::Status).map_or(Verdict::Isolated, |status| status.health);
     let ask_nodes = || via.ask(Request::Refound { gone: gone.into(), is_confirmed });
@@ -125,6 +141,26 @@ pub fn run(via: &Via, gone: &[String], is_confirmed: bool) -> Result<Exit> {
         concerns: status.concerns,
     };
     via.print(&report, describe)?;
+    Ok(report.exit())
+}
+
+fn report_plight(via: &Via, plight: Plight) -> Result<Exit> {
+    let status = via.ask::<Status>(Request::Status);
+    let (health, concerns) = status.map_or((Verdict::Isolated, Vec::new()), |it| (it.health, it.concerns));
+    let report = Report {
+        accepted: false,
+        council: None,
+        nodes: Vec::new(),
+        files: Vec::new(),
+        files_unnamed: 0,
+        files_may_come_back: false,
+        mended: Mendings::default(),
+        only_history_is_harmed: false,
+        error: Some(plight.to_string()),
+        health,
+        concerns,
+    };
+    via.print(&report, |_| format!("{plight}\nnothing was changed"))?;
     Ok(report.exit())
 }
 

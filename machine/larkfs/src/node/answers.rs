@@ -7,7 +7,7 @@ use std::time::Duration;
 use anyhow::{Context, Result};
 use larkfs_host::rpc::Rpc;
 use larkfs_host::{Host, Readings};
-use larkfs_node::{Node, Status, refound};
+use larkfs_node::{Node, Status, plight, refound, refound_keeping};
 use larkfs_operator::{Recent, Survey};
 use larkfs_runtime::{Baton, defer};
 use serde_json::{Value, json};
@@ -19,6 +19,8 @@ use crate::{doctor, http};
 /// The mount appears before the node has joined, and a script that has seen it may ask at once.
 const JOINING_TIME: Duration = Duration::from_secs(2);
 const LOOK_INTERVAL: Duration = Duration::from_millis(10);
+const NOT_JOINED: &str = "the node is opening its disk, or waiting to hear from its cluster: start most of the other nodes. If \
+                          their disks are gone, or were put back from backups, run `larkfs accept-loss`";
 
 pub(super) fn answer(parts: &Rc<Parts>, host: &Host, request: Request, replier: Replier) {
     let parts = parts.clone();
@@ -44,10 +46,8 @@ async fn carry_out(
     mount: &Rc<larkfs_mount::Logic>,
     request: Request,
 ) -> Result<Value> {
-    let node = || {
-        node.as_ref().context("the node is opening its disk, or waiting to hear from its cluster: start most of the other nodes. If their disks are gone, \
-             or were put back from backups, run `larkfs accept-loss`")
-    };
+    let why_not = if node.is_none() { plight(rpc, false).await.ok().flatten() } else { None };
+    let node = || node.as_ref().with_context(|| why_not.map_or(NOT_JOINED.into(), |it| it.to_string()));
     let operator = || node().map(Node::operator);
     Ok(match request {
         Request::Meters => meters_as_json(rpc.host().meters().read()),
@@ -74,6 +74,10 @@ async fn carry_out(
             Ok(node) => node.refound(&gone, is_confirmed).await?,
             Err(_) => refound(rpc, &gone, is_confirmed).await?,
         }),
+        Request::RefoundKeeping { gone, keep, is_confirmed } => {
+            json!(refound_keeping(rpc, &gone, &keep, is_confirmed).await?)
+        }
+        Request::Plight { yields } => json!(plight(rpc, yields).await?),
         Request::PrepareForSleep => json!(mount.clone().prepare_for_sleep().await),
         Request::Wake => json!(mount.wake()),
         Request::History => json!(node().map(drop)?),

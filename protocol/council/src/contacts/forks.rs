@@ -21,6 +21,7 @@ use larkfs_map::{ClusterMap, Kinship, Mark, Reign, View};
 
 use super::{Contacts, HELLO_TIME_MAX};
 use crate::calls::{Greeting, Hello};
+use crate::impasse::Plight;
 use crate::placement::without_duties;
 
 const TOLD_AT_ONCE_MAX: usize = 64;
@@ -91,17 +92,22 @@ impl Contacts {
     }
 
     pub fn is_left_behind(&self) -> bool {
-        self.is_left_behind.get()
+        self.left_behind.get().is_some()
     }
 
-    /// Returns whether the offer was taken. If not, it is withdrawn.
-    pub async fn settle_offer(&self) -> bool {
+    /// For a node that is starting, and must wait for its operator instead.
+    pub fn leave_behind(&self, plight: Plight) {
+        self.left_behind.set(Some(plight));
+    }
+
+    /// Withdraws the offer. Returns why the node has been left behind, if it has.
+    pub async fn settle_offer(&self) -> Option<Plight> {
         // The seats may have come within reach only since the last survey, in time to be asked for their stamps.
         if self.may_yield.get() && !self.is_left_behind() {
             self.survey().await;
         }
         self.may_yield.set(false);
-        self.is_left_behind()
+        self.left_behind.take()
     }
 
     /// Whether this node's history has left another, which reached `last_reign`, and every member with duties has joined it since.
@@ -165,7 +171,7 @@ impl Contacts {
                 let host = self.rpc.host().clone();
                 self.rpc.host().spawn(async move {
                     host.sleep(ANSWER_TIME).await;
-                    host.machine().halt(ROLLED_BACK);
+                    host.machine().restart(ROLLED_BACK);
                 });
             }
             // If it has started, it may shut the greeting out.
@@ -197,7 +203,7 @@ impl Contacts {
     }
 
     pub fn stop_as_rolled_back(&self) {
-        self.rpc.host().machine().halt(ROLLED_BACK);
+        self.rpc.host().machine().restart(ROLLED_BACK);
     }
 
     /// Stops whichever side was rolled back. If that is this node's, and it has not started, returns where it forked.
@@ -215,7 +221,7 @@ impl Contacts {
         }
         // If both sides work, the restored one is a trial of the backups.
         if is_overruled && self.may_yield.get() && !is_own_side_at_work {
-            self.is_left_behind.set(true);
+            self.leave_behind(Plight::LaterDisk);
             return None;
         }
         if rolled_back_at.is_some() && self.view.get().is_some() {

@@ -88,7 +88,7 @@ impl Contacts {
         match map.lineage.kinship(map.version, &other.lineage, other.map_version) {
             kinship if is_other_side(kinship) && self.is_copy(from, &other.seats).await => {}
             Kinship::Rival { yields: true } if has_started && other.has_lease => {
-                host.machine().halt(OUTRANKED)
+                host.machine().restart(OUTRANKED)
             }
             Kinship::Rival { .. } => {
                 let mut rivals = self.rivals.borrow_mut();

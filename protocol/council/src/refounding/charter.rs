@@ -6,7 +6,7 @@
 
 use std::io;
 
-use larkfs_base::{NodeId, ReplicaId, ShardId};
+use larkfs_base::{Level, NodeId, ReplicaId, ShardId};
 use larkfs_host::Host;
 use larkfs_map::ClusterMap;
 use larkfs_replica::{Position, RaftGroup, Storage};
@@ -63,7 +63,7 @@ pub async fn carry_out(host: &Host, identity: &mut Identity) -> Result<Option<St
     let storage = Storage::open(host).await?;
     let own = sources.iter().filter(|&&(_, source, _)| source == node);
     let copies = Vec::from_iter(own.map(|&(shard, _, last)| (RaftGroup::Shard(shard), last)));
-    storage.salvage(me, term, &copies).await?;
+    storage.salvage(me, term, &copies, map.allows(Level(8))).await?;
     if map.council.seats == [me] {
         // The old seats have stopped by now, but their last grants may still be relied on.
         host.sleep(TERM).await;

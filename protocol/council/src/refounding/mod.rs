@@ -12,6 +12,7 @@
 //! is of an earlier era: nobody hears it, and when it starts again it sets its metadata aside as any old disk does.
 
 pub(crate) mod charter;
+mod choice;
 pub(crate) mod holdings;
 pub(crate) mod placeholders;
 mod plan;
@@ -21,14 +22,17 @@ use std::net::SocketAddr;
 use std::time::Duration;
 
 use futures::{StreamExt, stream};
+use larkfs_base::codec::Since;
 use larkfs_host::rpc::{Peer, Rpc};
 use larkfs_map::ClusterMap;
 use rand::Rng;
 use serde::{Deserialize, Serialize};
 
 use self::charter::Charter;
+use self::choice::Choice;
 use self::holdings::{AskHoldings, AskLatestMap, Attempt, Held, Holdings, StayFrozen};
 use self::plan::Census;
+use crate::impasse::Plight;
 
 const ASKED_AT_ONCE_MAX: usize = 64;
 /// A node reads through all the metadata that it has set aside before it answers.
@@ -50,8 +54,11 @@ pub struct Refounding {
     pub nodes_given_up: Vec<String>,
     /// They have duties, do not answer, and were not named. Nothing is done while there are any.
     pub nodes_awaited: Vec<String>,
-    /// They have run in a cluster that was started from old disks. What was saved there is given up.
+    /// They have another history than the one that goes on. What was saved only there is given up.
     pub nodes_forked: Vec<String>,
+    /// They wait with a later history, and are left out, since no operator has chosen one.
+    #[serde(default, with = "Since::<8>")]
+    pub nodes_left_behind: Vec<String>,
     pub shards: usize,
     /// They go on from a copy that may lack their last changes.
     pub shards_in_doubt: usize,
@@ -69,6 +76,12 @@ pub enum RefoundError {
     NoMap,
     #[error("no node is called {0}")]
     Unknown(String),
+    #[error("no node called {0} answers, so its history cannot be kept: start it")]
+    NotKeepable(String),
+    #[error("{0} and {1} have different histories: give --keep the id or address of one")]
+    TwoHistories(String, String),
+    #[error("{0}")]
+    Unchosen(Plight),
     #[error("{0} is up, so it is not gone")]
     NotGone(String),
     #[error("{0} is the id of one node and the name of another: give its address instead")]
@@ -92,14 +105,24 @@ pub async fn refound(
     gone: &[String],
     is_confirmed: bool,
 ) -> Result<Option<Refounding>, RefoundError> {
-    let mut outcome = try_refounding(rpc, gone, is_confirmed, STARTING_TIME_MAX).await;
+    refound_keeping(rpc, gone, &[], is_confirmed).await
+}
+
+/// The same, but where there are two histories it goes on in that of the nodes named by `keep`, even if a council is heard.
+pub async fn refound_keeping(
+    rpc: &Rpc,
+    gone: &[String],
+    keep: &[String],
+    is_confirmed: bool,
+) -> Result<Option<Refounding>, RefoundError> {
+    let mut outcome = try_refounding(rpc, gone, keep, is_confirmed, STARTING_TIME_MAX).await;
     for _ in 1..if larkfs_base::planted("spoilt-foundings-are-left") { 1 } else { ATTEMPTS_MAX } {
         if !matches!(outcome, Err(RefoundError::Interrupted(_))) {
             break;
         }
         tracing::warn!(?outcome, "founding the council anew was interrupted, and is tried again");
         rpc.host().sleep(rpc.host().jitter(RETRY_PAUSE)).await;
-        outcome = match try_refounding(rpc, gone, is_confirmed, Duration::ZERO).await {
+        outcome = match try_refounding(rpc, gone, keep, is_confirmed, Duration::ZERO).await {
             // They have answered before, so they are most likely restarting.
             Err(RefoundError::Awaited(nodes)) => Err(RefoundError::Interrupted(nodes.join(", "))),
             outcome => outcome,
@@ -111,12 +134,13 @@ pub async fn refound(
 async fn try_refounding(
     rpc: &Rpc,
     gone: &[String],
+    keep: &[String],
     is_confirmed: bool,
     patience: Duration,
 ) -> Result<Option<Refounding>, RefoundError> {
     let began = rpc.host().now();
     let census = loop {
-        let census = take_census(rpc, gone, None).await?;
+        let census = take_census(rpc, gone, keep, None).await?;
         if !census.needs_refounding() {
             return Ok(None);
         }
@@ -136,7 +160,7 @@ async fn try_refounding(
     let attempt =
         Attempt { began: rpc.host().wall_clock(), tag: rpc.host().random(|random| random.random()) };
     let _reminders = rpc.host().spawn_scoped(keep_frozen(rpc.clone(), attempt, census.addresses().collect()));
-    let census = take_census(rpc, gone, Some(attempt)).await?;
+    let census = take_census(rpc, gone, keep, Some(attempt)).await?;
     let outlook = census.outlook()?;
     if let Some(silent) = outlook.nodes_awaited.first() {
         return Err(RefoundError::Interrupted(silent.clone()));
@@ -158,7 +182,12 @@ async fn keep_frozen(rpc: Rpc, attempt: Attempt, addresses: Vec<SocketAddr>) {
 }
 
 /// Asks this node, and then every address that any answer names.
-async fn take_census(rpc: &Rpc, gone: &[String], freezes: Option<Attempt>) -> Result<Census, RefoundError> {
+async fn take_census(
+    rpc: &Rpc,
+    gone: &[String],
+    keep: &[String],
+    freezes: Option<Attempt>,
+) -> Result<Census, RefoundError> {
     let (mut asked, mut next) = (BTreeSet::new(), BTreeSet::from([rpc.address()]));
     let (mut held, mut emptied) = (BTreeMap::<SocketAddr, Held>::new(), Vec::new());
     let mut has_unready_node = false;
@@ -181,18 +210,21 @@ async fn take_census(rpc: &Rpc, gone: &[String], freezes: Option<Attempt>) -> Re
             }
         }
     }
-    let own = held.get_key_value(&rpc.address()).ok_or_else(|| match freezes {
+    let own = held.get(&rpc.address()).ok_or_else(|| match freezes {
         Some(_) => RefoundError::Interrupted(rpc.address().to_string()),
         None => RefoundError::NoHoldings,
     })?;
-    let (&address, latest) =
-        held.iter().fold(own, |best, it| if it.1.is_later_than(best.1) { it } else { best });
+    if let Some(plight) = own.plight.filter(|_| own.is_left_behind() && keep.is_empty()) {
+        return Err(RefoundError::Unchosen(plight));
+    }
+    let choice = Choice::make(&mut held, keep)?;
+    let (address, latest) = choice.latest(&held, rpc.address());
     let map: ClusterMap = (rpc.call(Peer::Address(address), &AskLatestMap, ANSWER_TIME_MAX).await)
         .map_err(|_| RefoundError::Interrupted(latest.name.clone()))?;
     if map.version == 0 {
         return Err(RefoundError::NoMap);
     }
-    Ok(Census::new(map, held, emptied, gone.into(), has_unready_node))
+    Ok(Census::new(map, held, choice, emptied, gone.into(), has_unready_node))
 }
 
 async fn hand_out(

@@ -65,6 +65,11 @@ impl Rpc {
         self.0.server.handlers.borrow_mut().insert(R::METHOD, handler);
     }
 
+    /// Refuses such requests until they are served again.
+    pub fn withdraw<R: Request>(&self) {
+        let _handler = self.0.server.handlers.borrow_mut().remove(&R::METHOD);
+    }
+
     /// Refuses every request of `service` from now on, also those whose handlers are yet to come.
     pub fn stop_serving(&self, service: Service) {
         self.0.server.stopped.set(Some(service));

@@ -226,7 +226,6 @@ fn found_a_copy_without_the_first(studio: &Studio, copies: &[usize], backups: &[
     make(studio, asked, "in the copy");
 }
 
-#[larkfs_bugs::open(K4, "it has gone over to the copy")]
 #[test]
 fn a_machine_that_a_copy_has_given_up_waits_for_its_own_cluster() {
     start_alone_beside_a_copy(5);
@@ -251,6 +250,7 @@ fn start_alone_beside_a_copy(through: usize) {
     let started = studio.start(0, studio.through(through));
     studio.world.run_for(seconds(60.0));
     assert!(!started.is_ready(), "it has gone over to the copy");
+    assert_eq!(studio.computers[0].disk().size_of("aside.1.raft.db"), 0);
 }
 
 /// The sides meet all at once, or the two smaller ones first.

@@ -37,6 +37,18 @@ pub fn await_return(via: &Via, refounding: &Refounding) -> Result<()> {
     }
 }
 
+/// For a node that has given up its own history.
+pub fn await_joining(via: &Via) -> Result<()> {
+    let began = Instant::now();
+    while let Err(error) = via.ask::<Status>(Request::Status) {
+        if began.elapsed() >= STRAGGLERS_WAIT_MAX {
+            return Err(error.context("this node has not joined yet: run this again"));
+        }
+        std::thread::sleep(POLL);
+    }
+    Ok(())
+}
+
 pub fn describe(refounding: &Refounding, is_done: bool) -> String {
     let Refounding { shards, shards_in_doubt, shards_missing, .. } = *refounding;
     let nodes = counted(refounding.nodes_kept as u64, "node");
@@ -69,14 +81,14 @@ pub fn describe(refounding: &Refounding, is_done: bool) -> String {
             &refounding.nodes_forked,
             "these have run as a cluster of their own, and what was saved there is given up",
         ),
+        (&refounding.nodes_left_behind, "these wait with a later history, and are left out"),
         (&refounding.nodes_awaited, "these do not answer, and must be started or named with --gone"),
     ];
     for (nodes, what) in lists.into_iter().filter(|(nodes, _)| !nodes.is_empty()) {
         text += &format!("{what}: {}\n", nodes.join(", "));
     }
-    if !is_done && !refounding.nodes_forked.is_empty() {
-        text +=
-            "to keep what was saved there instead, switch off the other machines, and restart those nodes\n";
+    if !is_done && refounding.nodes_forked.len() + refounding.nodes_left_behind.len() > 0 {
+        text += "to keep what was saved there instead, name one of those nodes with --keep\n";
     }
     text
 }
