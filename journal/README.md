@@ -45,6 +45,7 @@ Read these first.
 - [elections.md](elections.md): Raft groups send no heartbeats. Leases and complaints start elections, so an idle group costs nothing.
 - [busy-snapshots.md](busy-snapshots.md): A replica of a large, busy shard never caught up. The snapshot is now renewed while it is being copied.
 - [timelines.md](timelines.md): A replica gives up a committed entry only to a history that has it.
+- [restore-limits.md](restore-limits.md): What no restore can promise, and why.
 - [two-histories.md](two-histories.md): Only an operator chooses between two histories, and `--new` looks for a cluster first.
 - [old-disks.md](old-disks.md): A disk that comes back old catches up before it votes. One narrow case cannot be told from a power cut, and remains.
 - [leases.md](leases.md): A lease ends in two committed steps, once a majority's grants have run out. Renewals never wait for a connection.

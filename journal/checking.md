@@ -1666,3 +1666,17 @@ An independent record of 128,951 calls under 88 faults showed no silent loss. It
 | Test | Change | Verdict |
 |---|---|---|
 | The open cases of L8, W3, W18, S8 and B17 | Their mark is now `limit`. Their scripts are the same. [limits-of-writes.md](limits-of-writes.md) has the arguments. | Unjudged |
+
+## Two histories
+[A node that meets another history](two-histories.md) now waits where it exited, and needs an operator where it chose by itself.
+
+| Test | Change | Verdict |
+|---|---|---|
+| `a_machine_that_missed_a_restore_in_which_the_map_stayed_the_same_stops_and_keeps_its_disk` (now `…waits_and…`), and three of `so_it_does_if_…` in `later_backups.rs` | They demanded that the node exits at its start. Now it must not, must not start either, must keep its metadata, and must give its reason. | Unjudged |
+| `its_history_is_kept_if_all_are_stopped_and_it_starts_first` | It also runs `--keep`, and looks for all 50 names. | Unjudged |
+| `a_council_that_was_given_up_while_it_ran_undoes_no_later_save` | The operator's word is given on the machines that were cut off, since they have later commits. Its assertions are the same. | Unjudged |
+| The simulator's `--disaster` | Its operator gives that word too. 120 seeds passed without it. | Unjudged |
+| `the_guide_keeps_either_history_after_any_later_disks_have_turned_up` | It also demands that no node keeps ending. | Unjudged |
+| `node_runs_on_through_a_restore.py` | The fifth node must wait, and `--keep` must bring back every save. `undone` no longer demands that all mount with no command. The restored nodes make one save, so that they have gone on. | Unjudged |
+| `a_snapshot_of_the_last_half_second_waits_however_long_for_the_nodes_that_can_tell` | It is a limit, no longer a race, and tries three seeds in place of one. | Unjudged |
+| `early_snapshots.py`, both cases | They were marked as races of L18, and are now `fixed`. | Unjudged |

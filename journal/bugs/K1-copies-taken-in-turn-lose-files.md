@@ -10,7 +10,7 @@ The evidence: `no-copies-in-turn.md`; f7328c68.
 ## Test
 `copies_that_were_taken_in_turn_hold_every_old_file` is expected to fail.
 
-## Why it is open
+## Why it is a [limit](../restore-limits.md)
 A cure was built and measured: stores kept what had moved, as *remnants* ([L18](L18-the-council-is-gone.md#files-that-were-whole-in-no-backup)). It still lost files in long rounds, caused `ENOSPC` after restarts, and was [deleted](../no-copies-in-turn.md).
 
 No whole cure exists. Let a file move from machines that are copied last to ones that were copied first. It is then in no copy, unless its old place is kept until the round ends.

@@ -29,9 +29,10 @@ The price is that so old a backup waits although it may be harmless. A machine t
 
 Tests: `a_later_disk_with_the_same_map_waits_however_many_cold_starts_there_have_been`, which fails without it, and `a_machine_that_was_only_off_for_as_many_cold_starts_comes_back_by_itself`.
 
-## What is left
+## What was left
+[Timelines](../timelines.md) have since closed this.
 Points are kept only once all nodes have this version, and a later disk that turns up before any restored node has a lease finds none.
-If its own node got no backup and has under 16 points, only the others' can tell, and those may have made way. `so_it_does_if_its_own_machine_has_missed_those` is expected to fail.
+If its own node got no backup and has under 16 points, only the others' can tell, and those may have made way. The test is `so_it_does_if_its_own_machine_has_missed_those`.
 To wait whenever the others' points have made way would hold back every old disk of a machine that has been off for 16 nights, with no restore at all.
 
 ## Cost

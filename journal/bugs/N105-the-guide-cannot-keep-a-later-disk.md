@@ -6,8 +6,7 @@ Found by an independent test of the fix of [K2](K2-a-later-disk-gave-up-its-save
 If the map did not change between Monday and Tuesday, no lineage shows a fork. So the restored council never yields, and Tuesday's node stops at each start. Its disk is unharmed.
 
 ## Test
-`its_history_is_kept_if_all_are_stopped_and_it_starts_first` is expected to fail.
+`its_history_is_kept_if_all_are_stopped_and_it_starts_first`
 
-## State
-Open. The guide now has the step that works, which is to put Monday's backups on the others again. No cure was built. To the nodes, the old steps are a cold start beside a later disk,
-after which the restored cluster must come back by itself (`a_later_snapshot_of_a_volume_never_votes`). So a cure needs a word from the operator, and `accept-loss` has none for this yet.
+## Fix
+To the nodes, those steps are a cold start beside a later disk, after which the restored cluster must come back by itself. So it takes a word from the operator, which is [`accept-loss --keep`](../two-histories.md).

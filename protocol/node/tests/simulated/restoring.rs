@@ -346,7 +346,7 @@ fn files_that_moved_during_the_backups_come_back_from_their_old_segments_or_are_
     }
 }
 
-#[larkfs_bugs::open(K1, "older than every copy")]
+#[larkfs_bugs::limit(K1, "older than every copy")]
 #[test]
 fn copies_that_were_taken_in_turn_hold_every_old_file() {
     let studio = restore_half_from_before_a_packing();
@@ -478,7 +478,7 @@ fn files_that_no_machine_has_are_named_at_once() {
 
 /// Three machines start twice from the same disks, and both times the other two are off. The first time that is a power
 /// cut, after which they must answer. The second time the others have a later save. Nothing that runs can tell.
-#[larkfs_bugs::open(L18, "the answer is old")]
+#[larkfs_bugs::limit(L18, "the answer is old")]
 #[test]
 fn machines_that_were_all_rolled_back_by_snapshots_give_no_old_answer() {
     let studio = Studio::up(1, 5);

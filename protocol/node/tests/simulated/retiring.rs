@@ -114,7 +114,7 @@ fn a_node_is_not_drained_while_it_votes() {
 }
 
 /// Only the machine can tell this from a disk that has moved, and the simulated ones have no ids, like those of one image.
-#[larkfs_bugs::open(L21, "the clone has taken its place")]
+#[larkfs_bugs::limit(L21, "the clone has taken its place")]
 #[test]
 fn a_clone_with_the_same_machine_id_does_not_replace_a_machine_that_is_off() {
     let mut studio = Studio::up(5, 5);
