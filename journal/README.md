@@ -46,6 +46,7 @@ Read these first.
 - [busy-snapshots.md](busy-snapshots.md): A replica of a large, busy shard never caught up. The snapshot is now renewed while it is being copied.
 - [timelines.md](timelines.md): A replica gives up a committed entry only to a history that has it.
 - [restore-limits.md](restore-limits.md): What no restore can promise, and why.
+- [salvage.md](salvage.md): A store that was set aside is read past a garbled sector, and is never written to.
 - [two-histories.md](two-histories.md): Only an operator chooses between two histories, and `--new` looks for a cluster first.
 - [old-disks.md](old-disks.md): A disk that comes back old catches up before it votes. One narrow case cannot be told from a power cut, and remains.
 - [leases.md](leases.md): A lease ends in two committed steps, once a majority's grants have run out. Renewals never wait for a connection.

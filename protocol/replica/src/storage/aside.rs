@@ -8,7 +8,7 @@ use std::sync::Arc;
 
 use larkfs_host::disk::{Disk, DiskSpace, File, Provenance};
 
-use super::recovery::{CHECK_WANTED, DATABASE, LOGS};
+use super::recovery::{CHECK_WANTED, DATABASE, LOGS, SPARE_HEADER};
 
 const PREFIX: &str = "aside.";
 
@@ -20,7 +20,7 @@ fn name_in(number: u32, name: &str) -> String {
 pub fn set_aside(disk: &dyn Disk) -> io::Result<()> {
     let names = disk.list()?;
     let number = numbers(disk)?.into_iter().max().map_or(1, |last| last.saturating_add(1));
-    for name in [CHECK_WANTED, LOGS[0], LOGS[1], DATABASE] {
+    for name in [CHECK_WANTED, SPARE_HEADER, LOGS[0], LOGS[1], DATABASE] {
         if names.iter().any(|other| other == name) {
             disk.rename(name, &name_in(number, name))?;
             disk.sync_names()?;

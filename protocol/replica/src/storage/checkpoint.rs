@@ -107,10 +107,12 @@ impl Store {
         let checkpoint = Arc::new(Checkpoint { summary, logs, writes, dead_tables });
 
         let (database, saved) = (self.database.borrow().clone(), checkpoint.clone());
-        let log_files = self.wal.files.clone();
+        let (log_files, disk) = (self.wal.files.clone(), self.host.machine().disk());
         let save = move || {
             let log_bytes = used_bytes(&log_files);
-            database.save(&saved).map(|(view, table_bytes)| (view, table_bytes, log_bytes))
+            let (view, table_bytes) = database.save(&saved)?;
+            recovery::keep_spare_header(&*disk, &database);
+            Ok::<_, redb::Error>((view, table_bytes, log_bytes))
         };
         let (view, table_bytes, log_bytes) = self.host.blocking(Lane::Upkeep, save).await?;
         self.wal.note_saved();

@@ -69,6 +69,7 @@ impl Store {
             Ok((copy, None)) => {
                 let switch = move || {
                     recovery::name_database(&*disk)?;
+                    recovery::keep_spare_header(&*disk, &copy);
                     copy.view().map(|view| (copy, view))
                 };
                 let (copy, view) = self.host.blocking(Lane::Upkeep, switch).await?;

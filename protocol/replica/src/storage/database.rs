@@ -125,6 +125,11 @@ impl Database {
         Ok(Database(Arc::new(OpenDatabase { inner, pages, file_bytes, reusable_bytes })))
     }
 
+    /// Its first sector, as the last commit has written it. This does not block.
+    pub fn header(&self) -> Vec<u8> {
+        self.0.pages.last_header()
+    }
+
     /// See [`Pages::verify`].
     pub fn verify_pages(&self, group: usize) -> std::io::Result<bool> {
         self.0.pages.verify(group)

@@ -76,6 +76,12 @@ pub fn used_bytes(first_file: &[u8], first: u64, payloads: &[Vec<u8>]) -> [usize
 
 /// The payloads of the frames from number `first` on. They begin in the first of `files`.
 pub fn read(files: [&[u8]; 2], first: u64) -> Result<Vec<Vec<u8>>, Malformed> {
+    let (payloads, damage) = read_sound(files, first)?;
+    damage.map_or(Ok(payloads), Err)
+}
+
+/// The same, up to the first damage, which is returned with them.
+pub fn read_sound(files: [&[u8]; 2], first: u64) -> Result<(Vec<Vec<u8>>, Option<Malformed>), Malformed> {
     if !(1..1 << 62).contains(&first) {
         return Err(Malformed("frame number"));
     }
@@ -102,13 +108,13 @@ pub fn read(files: [&[u8]; 2], first: u64) -> Result<Vec<Vec<u8>>, Malformed> {
         }
     }
     let mut labels = files.into_iter().flatten().filter_map(|sector| label(sector).ok().flatten());
-    if garbled_end {
-        Err(Malformed("sector in the log"))
-    } else if labels.any(|label| label.number > next) {
-        Err(Malformed("log: a synced frame is missing"))
-    } else {
-        Ok(payloads)
-    }
+    let damage = match garbled_end {
+        true => Some(Malformed("sector in the log")),
+        false => {
+            labels.any(|label| label.number > next).then_some(Malformed("log: a synced frame is missing"))
+        }
+    };
+    Ok((payloads, damage))
 }
 
 type Sector = [u8; SECTOR_BYTES];

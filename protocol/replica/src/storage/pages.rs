@@ -37,6 +37,7 @@ struct Shared {
     /// A bit for each page that this process has read or written, and that so must match its
     /// checksum. It is held during writes, so that a scrub never sees half of one.
     known: Mutex<Vec<u64>>,
+    last_header: Mutex<Vec<u8>>,
 }
 
 impl std::fmt::Debug for Pages {
@@ -58,7 +59,8 @@ fn place(page: u64) -> u64 {
 
 fn stretches(offset: u64, len: usize) -> io::Result<impl Iterator<Item = Stretch>> {
     if !offset.is_multiple_of(PAGE_BYTES) || !(len as u64).is_multiple_of(PAGE_BYTES) {
-        return Err(damage("an access that is not whole pages"));
+        // That is no fault of the disk. Taken for damage, it would have every node set its metadata aside.
+        return Err(io::Error::other("redb has accessed a part of a page, which this build does not expect"));
     }
     let first = offset / PAGE_BYTES;
     let end = first + len as u64 / PAGE_BYTES;
@@ -112,8 +114,8 @@ fn read_pages(file: &dyn File, offset: u64, out: &mut [u8]) -> io::Result<()> {
 fn read_header(file: &dyn File) -> io::Result<([u8; HEADER_BYTES], u64)> {
     let mut sector = [0; SECTOR_BYTES];
     read_or_report_damage(file, place(0), &mut sector)?;
-    let (checked, sum) = sector.split_at(CHECKED_BYTES);
-    if checksum(checked).to_le_bytes() != sum && sector.iter().any(|&byte| byte != 0) {
+    let checked = &sector[..CHECKED_BYTES];
+    if !is_header(&sector) && sector.iter().any(|&byte| byte != 0) {
         return Err(damage("the database's header fails its checksum"));
     }
     let least_size = u64::from_le_bytes(std::array::from_fn(|at| checked[HEADER_BYTES + at]));
@@ -128,12 +130,53 @@ pub fn write_anew(file: &dyn File, offset: u64, len: usize) -> io::Result<()> {
     file.write_at(offset, &[&bytes])
 }
 
+fn is_header(sector: &[u8]) -> bool {
+    sector.len() == SECTOR_BYTES
+        && checksum(&sector[..CHECKED_BYTES]).to_le_bytes() == sector[CHECKED_BYTES..]
+}
+
+/// Makes a garbled header, or sector of checksums, anew. Returns whether it has used `spare_header`.
+///
+/// Such a sector is told from a garbled page by matching none of its pages. Only redb's own checksums then vouch for those.
+pub fn mend(file: &dyn File, spare_header: &[u8]) -> io::Result<bool> {
+    const SECTOR_PAGES: usize = SECTOR_BYTES / size_of::<u32>();
+    let file_pages = file.size()? / PAGE_BYTES;
+    let len = (file_pages - file_pages.div_ceil(RUN_PAGES + 1)) * PAGE_BYTES;
+    for offset in (0..len).step_by(SECTOR_PAGES * PAGE_BYTES as usize) {
+        let mut pages = vec![0; (SECTOR_PAGES * PAGE_BYTES as usize).min((len - offset) as usize)];
+        for stretch in stretches(offset, pages.len())? {
+            file.read_at(stretch.at, &mut pages)?;
+            let (right, mut stored) = (checksums(&pages), [0; SECTOR_BYTES]);
+            file.read_at(stretch.checksums_at, &mut stored)?;
+            if right.as_chunks::<4>().0.iter().zip(stored.as_chunks::<4>().0).all(|(one, other)| one != other)
+            {
+                file.write_at(stretch.checksums_at, &[&right])?;
+            }
+        }
+    }
+    let mut header = [0; SECTOR_BYTES];
+    let is_replaced = len > 0
+        && file.read_at(place(0), &mut header).is_ok()
+        && !is_header(&header)
+        && is_header(spare_header);
+    if is_replaced {
+        file.write_at(place(0), &[spare_header])?;
+    }
+    Ok(is_replaced)
+}
+
 impl Pages {
     /// Fails if the file is shorter than it was left.
     pub fn open(file: Arc<dyn File>) -> io::Result<Pages> {
         let (size, durable_size, known) = (file.size()?, AtomicU64::new(0), Mutex::default());
-        let pages =
-            Pages(Arc::new(Shared { file, closed: false.into(), size: size.into(), durable_size, known }));
+        let pages = Pages(Arc::new(Shared {
+            file,
+            closed: false.into(),
+            size: size.into(),
+            durable_size,
+            known,
+            last_header: Mutex::default(),
+        }));
         if size >= place(0) + SECTOR_BYTES as u64 {
             let (_, least_size) = read_header(pages.file()?)?;
             if size < least_size {
@@ -146,6 +189,11 @@ impl Pages {
 
     pub fn used_bytes(&self) -> io::Result<u64> {
         self.file()?.used_bytes()
+    }
+
+    /// The sector that this process has last written there.
+    pub fn last_header(&self) -> Vec<u8> {
+        self.0.last_header.lock().unwrap_or_else(PoisonError::into_inner).clone()
     }
 
     /// A node that is stopping must not write from a destructor, as redb would.
@@ -202,6 +250,7 @@ impl Pages {
         checked[..header.len()].copy_from_slice(header);
         checked[HEADER_BYTES..].copy_from_slice(&self.0.durable_size.load(Ordering::Relaxed).to_le_bytes());
         sum.copy_from_slice(&checksum(checked).to_le_bytes());
+        *self.0.last_header.lock().unwrap_or_else(PoisonError::into_inner) = sector.into();
         // In one piece: a write of several may fail between them.
         self.file()?.write_at(place(0), &[&sector])
     }
@@ -261,5 +310,17 @@ impl StorageBackend for Pages {
         self.file()?.sync()?;
         self.0.durable_size.store(self.0.size.load(Ordering::Relaxed), Ordering::Relaxed);
         Ok(())
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::super::OpenError;
+    use super::*;
+
+    #[test]
+    fn an_access_that_redb_is_not_known_to_make_is_no_damage() {
+        let Err(error) = stretches(PAGE_BYTES, 100) else { panic!("it was allowed") };
+        assert!(matches!(OpenError::from(redb::Error::Io(error)), OpenError::Io(_)));
     }
 }

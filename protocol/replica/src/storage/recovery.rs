@@ -6,7 +6,7 @@
 use std::io;
 use std::sync::Arc;
 
-use larkfs_base::codec;
+use larkfs_base::codec::{self, Malformed};
 use larkfs_host::disk::{COPY_MARK, Disk, FRAGMENTS, File, Provenance};
 
 use super::database::{Checkpoint, Database, Loaded, Summary};
@@ -17,6 +17,8 @@ use super::{OpenError, frames};
 
 pub const DATABASE: &str = "raft.db";
 const UNFINISHED_DATABASE: &str = "raft.db.new";
+/// A copy of the database's first sector, from just after the last checkpoint. Only [mending](super::mending) reads it.
+pub const SPARE_HEADER: &str = "raft.header";
 pub const LOGS: [&str; 2] = ["raft.log.0", "raft.log.1"];
 /// Left by a node that could not read its database, or that died before it had finished opening it.
 pub const CHECK_WANTED: &str = "raft.check";
@@ -85,9 +87,18 @@ pub fn recover(disk: &dyn Disk, is_doubted: bool) -> Result<Recovered, OpenError
     let database = Database::open(disk.open(DATABASE)?, is_doubted)?;
     let checkpoint = database.load()?;
 
-    let Cut { second_file, frame } = checkpoint.summary.cut;
+    let (records, tail) = read_log(&contents, checkpoint.summary.cut, frames::read)?;
+    Ok(Recovered { origin, database, files, checkpoint, records, tail })
+}
+
+/// The records that `read_frames` finds in the two files from `cut` on, and where they end.
+pub fn read_log(
+    contents: &[Vec<u8>; 2],
+    Cut { second_file, frame }: Cut,
+    read_frames: impl Fn([&[u8]; 2], u64) -> Result<Vec<Vec<u8>>, Malformed>,
+) -> Result<(Vec<Record>, Tail), OpenError> {
     let in_order = [&contents[usize::from(second_file)][..], &contents[usize::from(!second_file)][..]];
-    let payloads = frames::read(in_order, frame).map_err(|damage| OpenError::Damaged(damage.to_string()))?;
+    let payloads = read_frames(in_order, frame).map_err(|damage| OpenError::Damaged(damage.to_string()))?;
     let mut records = Vec::new();
     for mut rest in payloads.iter().map(Vec::as_slice) {
         while !rest.is_empty() {
@@ -107,7 +118,17 @@ pub fn recover(disk: &dyn Disk, is_doubted: bool) -> Result<Recovered, OpenError
     } else {
         Tail { next: Cut { second_file, frame }, offset: in_first, other_file_bytes: None }
     };
-    Ok(Recovered { origin, database, files, checkpoint, records, tail })
+    Ok((records, tail))
+}
+
+/// A failure costs nothing until the header is garbled too.
+pub fn keep_spare_header(disk: &dyn Disk, database: &Database) {
+    let _or_at_the_next_checkpoint = disk.open(SPARE_HEADER).and_then(|file| {
+        let is_new = file.size()? == 0;
+        file.write_at(0, &[&database.header()])?;
+        file.sync()?;
+        if is_new { disk.sync_names() } else { Ok(()) }
+    });
 }
 
 pub fn is_copy(disk: &dyn Disk) -> io::Result<bool> {
@@ -179,7 +200,7 @@ fn mark_as_copy(disk: &dyn Disk) -> io::Result<()> {
     disk.open(COPY_MARK).and_then(|_| disk.sync_names())
 }
 
-fn read_whole(file: &dyn File) -> Result<Vec<u8>, OpenError> {
+pub fn read_whole(file: &dyn File) -> Result<Vec<u8>, OpenError> {
     let mut contents = vec![0; file.size()? as usize];
     read_or_report_damage(file, 0, &mut contents).map_err(redb::Error::Io)?;
     Ok(contents)

@@ -11,11 +11,23 @@ const PAGE_BYTES: usize = 4096;
 /// Its names never change, and each opening of a file sees only its own writes.
 pub struct Unwritten<'a>(pub &'a dyn Disk);
 
-impl Disk for Unwritten<'_> {
-    fn open(&self, name: &str) -> io::Result<Arc<dyn File>> {
-        let base = self.list()?.iter().any(|it| it == name).then(|| self.0.open(name)).transpose()?;
+impl Unwritten<'_> {
+    /// The real file is read by way of `filter`.
+    pub fn open_through(
+        &self,
+        name: &str,
+        filter: fn(Arc<dyn File>) -> Arc<dyn File>,
+    ) -> io::Result<Arc<dyn File>> {
+        let base =
+            self.list()?.iter().any(|it| it == name).then(|| self.0.open(name).map(filter)).transpose()?;
         let size = base.as_ref().map_or(Ok(0), |file| file.size())?;
         Ok(Arc::new(Overlay(Mutex::new(Pages { base, base_size: size, size, written: BTreeMap::new() }))))
+    }
+}
+
+impl Disk for Unwritten<'_> {
+    fn open(&self, name: &str) -> io::Result<Arc<dyn File>> {
+        self.open_through(name, |file| file)
     }
 
     fn list(&self) -> io::Result<Vec<String>> {

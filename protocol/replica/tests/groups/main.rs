@@ -10,3 +10,4 @@ mod moves;
 mod probation;
 mod reading;
 mod room;
+mod salvage;
