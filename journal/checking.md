@@ -1680,3 +1680,4 @@ An independent record of 128,951 calls under 88 faults showed no silent loss. It
 | `node_runs_on_through_a_restore.py` | The fifth node must wait, and `--keep` must bring back every save. `undone` no longer demands that all mount with no command. The restored nodes make one save, so that they have gone on. | Unjudged |
 | `a_snapshot_of_the_last_half_second_waits_however_long_for_the_nodes_that_can_tell` | It is a limit, no longer a race, and tries three seeds in place of one. | Unjudged |
 | `early_snapshots.py`, both cases | They were marked as races of L18, and are now `fixed`. | Unjudged |
+| `two_futures_of_one_shard_share_no_inode_number_whatever_is_drawn` | It is the same, and marked as a limit: it has no council. A new test has one. | Unjudged |

@@ -23,5 +23,23 @@ The skip is now 2^23 plus a random 2^26, which lasts for 6,500 restarts: nine ye
 Either matters only if another shard is restored to a later time and names such a file.
 A shard that has passed 2^38, as one may have under ea180212, gives its new files numbers above 2^53. They are still unique. Past 2^40 it skips no more.
 
+## A ceiling in the map (K13)
+From level 8 on, chance no longer decides that. The map has an *allotment* for each shard, and nothing is numbered beyond its end (`manager/serials.rs`).
+A manager whose term has [leapt](timelines.md) since the allotment was made, or whose shard is below its start, has the council commit a new one above it before it changes anything. Half way through, it asks for more.
+A founding adds 2^28, since its map may lack the last allotments.
+
+| Option | |
+|---|---|
+| Ask the council at each restart of a manager | Every planned restart and many failovers would wait for a chair. The leap is the proof that was missing above: without one, nothing can have been forgotten |
+| One ceiling for all shards | Any three machines that restart together would use up every shard's numbers. Rejected |
+| Drop the random draw | Two futures whose councils have both gone back would then *always* take the same numbers, where now they do so once in 3,400. Rejected |
+| A generation in each inode and each name | It would cure that case too, and changes every record of both. Not built |
+
+What is left takes two councils: all machines were restored, both histories had a cold start and then made files in one shard, and an operator has mixed their shards with `--keep`. No word can pass between the two, so only chance parts them.
+
+**The cost** (reasoned): one edit of the map for each shard at a cold start, which its first change waits for, and one for each 4 million creations. About 16 bytes of the map for each shard.
+A shard that makes 4 million files while the council commits nothing gives `ENOSPC`. Allotments shrink as skips do, down to 65,536, so the exact numbers last for some 30,000 cold starts. A shard that has one no longer skips at an ordinary restart.
+Formats, at level 8: `ClusterMap.allotments`, the council's key `a`, and `Petition::Allot`. The test is `a_shard_that_is_restored_numbers_its_inodes_above_all_that_it_has_forgotten`.
+
 ## What broke
 The old mount had relied on `st_ino` being the node id, wherever it reads `/proc`. One such place was missed, in the guard of a dead node, and three cases of W4 caught it.

@@ -2,11 +2,11 @@
 
 use std::time::Duration;
 
-use larkfs_base::{GroupId, LeaseId, NodeId};
+use larkfs_base::{GroupId, LeaseId, NodeId, ShardId};
 use larkfs_host::rpc::{Method, Request, Service};
 use serde::{Deserialize, Serialize};
 
-use crate::{HeldLease, View};
+use crate::{Allotment, HeldLease, View};
 
 const RULING_TIME_MAX: Duration = Duration::from_secs(2);
 const CONFIRMATION_RETRY_PAUSE: Duration = Duration::from_millis(100);
@@ -45,6 +45,8 @@ pub enum Petition {
     Restarting(LeaseId, bool),
     /// [`Petition::TakeTurns`] for drained stores that have said that they hold nothing. Since level 7.
     TakeIdleTurns(Vec<NodeId>),
+    /// Granted if the shard's allotment is still the `known` one. Since level 8.
+    Allot { shard: ShardId, known: Option<Allotment>, wanted: Allotment },
 }
 
 impl Petition {

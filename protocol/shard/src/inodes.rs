@@ -19,8 +19,9 @@ const OVERTAKEN_SECONDS_MAX: u64 = 600;
 
 /// Names and values together, for one inode. They travel with every view of it.
 const XATTR_BYTES_MAX: usize = 128 * KIB;
-/// A shard skips whenever its manager has restarted. See journal/inode-numbers.md.
+/// A shard skips whenever it may have forgotten some. See journal/inode-numbers.md.
 const INODE_NUMBERS_SKIPPED: std::ops::Range<u64> = 1 << 23..(1 << 23) + (1 << 26);
+const ALLOTTED_SERIALS_MIN: u64 = 1 << 16;
 /// From here on, [`Ino::number`] is above 2^53.
 const EXACT_SERIAL_MAX: u64 = 1 << 38;
 /// The mount keeps its aliases in the bits above this.
@@ -213,21 +214,35 @@ impl State<'_> {
     }
 }
 
+/// Leaves out more serials than a replica that was behind is likely to have missed. What it has missed may include a skip
+/// from the same one, so `extra` must be drawn at random.
+///
+/// Once half of the exact numbers have gone, skips shrink with what is left of those, and so never use them up.
+pub fn skip_serials(next: u64, extra: u32) -> u64 {
+    let (std::ops::Range { start, end }, half) = (INODE_NUMBERS_SKIPPED, EXACT_SERIAL_MAX / 2);
+    let left = EXACT_SERIAL_MAX.checked_sub(next).map_or(half, |left| left.min(half));
+    let skipped = u128::from(start + u64::from(extra) % (end - start)) * u128::from(left) / u128::from(half);
+    if next < SKIPPED_SERIAL_MAX { next + skipped as u64 } else { next }
+}
+
+pub fn serials_per_allotment(from: u64) -> u64 {
+    (skip_serials(from, 0) - from).max(ALLOTTED_SERIALS_MIN)
+}
+
 impl Draft<'_> {
-    /// Leaves out more numbers than a replica that was behind can have missed. What it has missed may include a skip
-    /// from the same number, so `extra` must be drawn at random.
-    ///
-    /// Once half of the exact numbers have gone, skips shrink with what is left of those, and so never use them up.
     pub fn skip_inode_numbers(&mut self, extra: u32) {
-        let next = self.state().next_ino();
-        if next < Ino::new(next.shard(), SKIPPED_SERIAL_MAX) {
-            let std::ops::Range { start, end } = INODE_NUMBERS_SKIPPED;
-            let half = EXACT_SERIAL_MAX / 2;
-            let left = EXACT_SERIAL_MAX.checked_sub(next.serial()).map_or(half, |left| left.min(half));
-            let skipped =
-                u128::from(start + u64::from(extra) % (end - start)) * u128::from(left) / u128::from(half);
-            self.put(keys::next_ino(), &Ino(next.0 + skipped as u64));
-        }
+        self.go_on_from_serial(skip_serials(self.state().next_ino().serial(), extra));
+    }
+
+    pub fn go_on_from_serial(&mut self, serial: u64) {
+        let next = self.state().next_ino().max(Ino::new(self.shard, serial));
+        self.put(keys::next_ino(), &next);
+    }
+
+    /// The council is asked for more long before this fails.
+    pub(crate) fn check_serials(&self) -> Result<(), Refusal> {
+        let is_used_up = self.serials_until.is_some_and(|until| self.state().next_ino().serial() >= until);
+        if is_used_up { Err(Refusal::NoSpace) } else { Ok(()) }
     }
 
     pub(crate) fn take_ino(&mut self) -> Ino {

@@ -63,7 +63,7 @@ impl Draft<'_> {
         let mut steps = steps.to_vec();
         for step in &mut steps {
             if let Step::Add(newborn) = step {
-                self.number(newborn);
+                self.number(newborn)?;
             }
         }
         let mut rehearsal = Draft::new(self, self.shard, self.now).in_epoch(self.effects.epoch, self.catalog);

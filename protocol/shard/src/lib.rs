@@ -51,7 +51,7 @@ mod undo;
 mod writers;
 
 pub use draft::{Draft, Effects, Obstacle, State};
-pub use inodes::{Newborn, founding_batch};
+pub use inodes::{Newborn, founding_batch, serials_per_allotment, skip_serials};
 pub use intents::{Decision, Intent, Ticket, TransactionId};
 pub use links::Link;
 pub use losses::{Loss, LossKind, LossSummary};

@@ -93,7 +93,7 @@ impl Draft<'_> {
             Step::Entry { dir, name, expect, set } => self.set_entry(*dir, name, *expect, *set)?,
             Step::Add(newborn) => {
                 let mut newborn = newborn.clone();
-                self.number(&mut newborn);
+                self.number(&mut newborn)?;
                 return Ok(Some(self.add_inode(&newborn)));
             }
             Step::Link(ino) => return Ok(Some(self.link(*ino)?)),
@@ -115,10 +115,12 @@ impl Draft<'_> {
         Ok(None)
     }
 
-    pub(crate) fn number(&mut self, newborn: &mut Newborn) {
+    pub(crate) fn number(&mut self, newborn: &mut Newborn) -> Result<(), Refusal> {
         if newborn.ino == Ino::default() {
+            self.check_serials()?;
             newborn.ino = self.take_ino();
         }
+        Ok(())
     }
 
     fn set_entry(
@@ -204,12 +206,12 @@ impl Draft<'_> {
     }
 
     /// Its [`Attr::names_version`] stays zero until it is linked.
-    pub fn add_unnamed(&mut self, mut newborn: Newborn) -> Attr {
-        self.number(&mut newborn);
+    pub fn add_unnamed(&mut self, mut newborn: Newborn) -> Result<Attr, Refusal> {
+        self.number(&mut newborn)?;
         let mut attr = Attr { nlink: 0, ..self.add_inode(&newborn) };
         self.orphan(attr.ino);
         self.store_attr(&mut attr);
-        attr
+        Ok(attr)
     }
 
     /// An inode that a name pointed to when the change was planned.

@@ -82,6 +82,13 @@ impl Chair {
             Petition::Restarting(lease, is_restarting) => (draft.map().is_live(lease))
                 .then(|| draft.edit_member(lease.node, |member| member.is_restarting = is_restarting))
                 .ok_or_else(|| format!("{lease} is being ended")),
+            Petition::Allot { shard, known, wanted } => {
+                let is_next = draft.map().shard(shard).is_some()
+                    && draft.map().allotments.get(&shard) == known.as_ref();
+                is_next
+                    .then(|| draft.edit(Edit::Allotment(shard, wanted)))
+                    .ok_or_else(|| format!("{shard} has other serials"))
+            }
             Petition::TakeTurns(nodes) => self.grant_turns(draft, &nodes),
             Petition::TakeIdleTurns(nodes) => self.grant_idle_turns(draft, &nodes),
             Petition::GiveUpTurns(nodes) => {
