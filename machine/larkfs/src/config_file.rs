@@ -24,14 +24,7 @@ struct Misuse(String);
 /// Exits if the arguments are wrong.
 pub fn parse<T: Parser>() -> Result<T> {
     let arguments = arguments(T::command())?;
-    // A variable that turns `new` off would count as a use of it, and so conflict with `join`.
-    let drops_variable =
-        std::env::var_os("LARKFS_NEW").is_some_and(|it| it == "false") && count(&arguments, "--join") > 0;
-    let command = T::command().mut_subcommands(|it| match option(&it, "new") {
-        Some(_) if drops_variable => it.mut_arg("new", |new| new.env(None)),
-        _ => it,
-    });
-    Ok(T::from_arg_matches(&command.get_matches_from(arguments)).unwrap_or_else(|error| error.exit()))
+    Ok(T::from_arg_matches(&T::command().get_matches_from(arguments)).unwrap_or_else(|error| error.exit()))
 }
 
 fn count(arguments: &[OsString], flag: &str) -> usize {
