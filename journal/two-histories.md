@@ -25,8 +25,8 @@ To rank each copy by the timelines would be exact, but a cluster of level 7 has 
 
 ## A disk that missed a founding (K4)
 A trial cannot be told from a real restore, so the disk waits in both. The founding is a leap from the end of the log that it took, so a disk with no later commit still joins by itself.
-One with later commits joins when `accept-loss --yes` is run on its machine. That is safe because a founding's leases leap too, so none of its fragments has an address that is in use.
-The same is not offered to a disk of a fork, whose leases the restored cluster has given out again.
+One with later commits joins when `accept-loss --yes` is run on its machine. That is safe because a founding skips the numbers of nodes too.
+The same is not offered to a disk of a fork, whose number the restored cluster may have given to another.
 
 The cost is one command for each late disk that has later commits. A machine that was only cut off usually has some, since its side's shards have held elections.
 A machine with no later commit, such as a cache, still joins a trial that its `join` names. It loses nothing.

@@ -62,8 +62,8 @@ impl Plight {
         matches!(self, Plight::LaterDisk | Plight::EarlierEra)
     }
 
-    /// Whether the operator's word is enough for the disk to go on in the other history. The rest may have fragments at
-    /// addresses which that history has used for other bytes.
+    /// Whether the operator's word is enough for the disk to go on in the other history. For the rest, that history may
+    /// have given the node's number to another.
     pub fn can_yield(self) -> bool {
         matches!(self, Plight::EarlierEra | Plight::KeptAside)
     }
