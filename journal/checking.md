@@ -1681,3 +1681,4 @@ An independent record of 128,951 calls under 88 faults showed no silent loss. It
 | `a_snapshot_of_the_last_half_second_waits_however_long_for_the_nodes_that_can_tell` | It is a limit, no longer a race, and tries three seeds in place of one. | Unjudged |
 | `early_snapshots.py`, both cases | They were marked as races of L18, and are now `fixed`. | Unjudged |
 | `two_futures_of_one_shard_share_no_inode_number_whatever_is_drawn` | It is the same, and marked as a limit: it has no council. A new test has one. | Unjudged |
+| The check of leases after every event, in `simulated/studio.rs` | It judged each lease by the map with the highest version, even if a council of old disks had written that. Allotments let such a council outrun the real one, and two tests of `early_backups.rs` failed. A lease is no longer judged by a fork that has forgotten it. | Unjudged |
