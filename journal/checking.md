@@ -1682,3 +1682,9 @@ An independent record of 128,951 calls under 88 faults showed no silent loss. It
 | `early_snapshots.py`, both cases | They were marked as races of L18, and are now `fixed`. | Unjudged |
 | `two_futures_of_one_shard_share_no_inode_number_whatever_is_drawn` | It is the same, and marked as a limit: it has no council. A new test has one. | Unjudged |
 | The check of leases after every event, in `simulated/studio.rs` | It judged each lease by the map with the highest version, even if a council of old disks had written that. Allotments let such a council outrun the real one, and two tests of `early_backups.rs` failed. A lease is no longer judged by a fork that has forgotten it. | Unjudged |
+
+## Waits for the inode's lock
+| Test | Change | Verdict |
+|---|---|---|
+| The stand-in kernel of `fs/tests` | It now also holds `finish_append` back for a write that stands still, as the real one does, since a commit no longer asks for a pause. Its tests are unchanged. | Unjudged |
+| The tests of N140, K24 and K52 in `steps.rs`; the scripts of N154 and N155 | Their marks have gone, or are now `fixed`. The tests are unchanged. | Unjudged |

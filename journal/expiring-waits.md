@@ -7,32 +7,33 @@ This lists the timers of `protocol/vfs` and `protocol/fs` by what follows when t
 ## Cured
 | Wait | Now |
 |---|---|
-| For the caller of a `chmod`, `link` or truncation, 250 ms (`await_taking`) | No size rises until it has let go of the lock ([K24](bugs/K24-stat-clears-the-last-page.md), `steps.rs`). |
 | An `open` for reading, for a higher size, one try (`prepare_pages`) | It goes on waiting (`steps.rs`). |
 | A mover's turn, 30 s | It goes on waiting (`long_waits.rs`). |
 | The revocation of a loan, 500 ms | It goes on waiting, unless the errand is asleep on a lock, and so has taken its answer in (`long_waits.rs`). |
-| A save, for a stalled thread on another machine, 2 or 12 s (`reach_for_save`) | It waits a minute if no request there may be waiting for it ([K52](bugs/K52-a-save-returns-before-a-size-is-known.md), `steps.rs`). |
 | `df`, for the first sum of the disks, 5 s (`until_space_is_known`) | The call fails ([K26](bugs/K26-df-shows-an-empty-cluster.md)). |
 | A stop, for the keeper's sweep, 5 s | The lease is not given back ([sweep-times.md](sweep-times.md)). |
 | For the rest of a cached append, 250 ms to 4 s (`finish_append`) | It waits 10 s, and then the call returns a short count ([N155](bugs/N155-a-stall-tears-an-append.md), `steps.rs`). |
 | For the caller of a hole that has raised the size, 250 ms (`await_growth_by_hole`) | A `stat` or a `read` goes on waiting. The limit was for an `lseek`, which has the inode's lock, and now does not wait at all (`holes.rs` in `lab/kernel`). |
 | For the size to rise before a lengthening is answered, 2 s (`lengthen_first`) | It goes on waiting, unless a drop may be waiting for a dirty page and so for this answer. For that case, the size first rises over other machines' saves while the call can still fail, and it gives `EINTR` after 2 s. No test forces that failure, and the test of a lengthening across a lapse passes without that step too. |
 | For the drop of the last page in `truncate`, 250 ms | It goes on waiting (`holes.rs`). A page that may be dirty gets 20 ms, as before: it cannot go until the answer, and Linux then clears it in a pipe as on a local disk ([W25](../docs/limits.md)). |
+| For the caller of a `chmod`, `link` or `open`, 250 ms or 10 s (`await_taking`) | It goes on waiting for the stamp of that answer ([inode-lock.md](inode-lock.md)). |
+| A save, for a stalled thread on another machine, 2 to 60 s (`reach_for_save`) | It goes on waiting (`steps.rs`). |
+| A recall and a commit, for the rest of a write in place (`Vfs::pause`, `await_piece`) | They wait as for an append (`turns.rs`). |
+| `stat`, for the kernel's size, 10 s (`reach_for_stat`) | It shows the kernel's size, since the save that has changed it has not returned. After an absence it fails. |
+| `lower_before_append`, `lower_amid_write` and `regain_token` | They go on waiting. A pause ends after 4 s, so that programs can be killed, and a fill may then be refused. |
 
 ## Still going on with the work undone
 In each, whoever is waited for may be waiting for this very answer, or for ever. Failing the call would give programs errors with no fault.
 
 | Wait | What can follow |
 |---|---|
-| `reach_for_save`, beside a waiting request or after that minute | K52. |
-| `reach_for_stat`, 10 s | `stat` shows a size that a mapping does not reach, as in K52. |
-| `Vfs::pause`, 250 ms or 4 s, and `await_piece`, 1 s | The pieces of a write in place are saved apart. |
+| `reach_for_save`, 3 s for which a call here waits for the file's token | K52, a limit of Linux ([inode-lock.md](inode-lock.md)). |
+| `pause_under_token`, 250 ms beside a stuck fill or write-back | A cached write that stands still is seen and then not, as in N177. |
 | `await_following`, 100 ms beside a move here | `getcwd` is old after the `rename` has returned (W13). Both changes have been made, so neither can fail, and each kernel keeps the locks that the other's move needs until it is answered. |
 | `collect_write_backs`, 2 s behind a truncation, before Linux 6.16 | The stores come with no token, and can be dropped with an error. |
 | `await_holders` and `Padding::evict`, a second together | A stalled reader gets padding for contents. |
 | `make_way`, 250 ms | Dirty pages show old bytes after another machine's `munmap` or truncation. |
 | `with_witnesses`, 250 ms | Direct input into a dropped page goes unnoticed, as in L13. |
-| `lower_before_append`, `lower_amid_write` and `regain_token` | A fill is refused, as in W10. |
 
 ## Harmless
 | Wait | Why |

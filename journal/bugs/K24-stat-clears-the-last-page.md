@@ -30,3 +30,6 @@ Reasoned, not measured. One errand for the first look at a file whose size anoth
 - The answer to a `CREATE` cannot be voided, and its caller has no lock on the inode. `an_overtaken_creation_clears_no_later_bytes` is expected to fail. To settle the size before that answer was tried, and did not help.
   To wait for the directory's lock was weighed: its next holder may be a `rename` that waits for this very size.
 - By reading: a restarted node has forgotten the stalled call, and the errands of a node without privilege reach no closed file.
+
+## The second fix
+Only a truncation's answer now has another size than the kernel's, and no size changes until an answer is seen to have been taken in ([inode-lock.md](../inode-lock.md)). That needs no lock, so `an_overtaken_creation_clears_no_later_bytes` passes. A restart and a node without privilege are left.

@@ -23,3 +23,6 @@ At first there was no such limit. But [N129](N129-a-rename-across-a-restart-hold
 ## What is left
 The node cannot tell which request the lock's holder is waiting for, so any counts. `so_it_does_beside_a_write_that_waits` is expected to fail. Copies are safe, since the save waits without limit for the bar, but no bar holds a load.
 In a true circle, waiting on would hang both machines. Giving up the lease would leave the mapping as short, and drop writes too. The other such waits are in [expiring-waits.md](../expiring-waits.md).
+
+## The second fix
+No save but a truncation beside dirty pages now keeps a token through its notices, so the others wait with no limit ([inode-lock.md](../inode-lock.md)). `so_it_does_beside_a_write_that_waits` passes. The rest is a limit of Linux, with a test in `turns.rs`.

@@ -23,3 +23,6 @@ One more look into the table of vnodes for each of those requests. No format cha
 ## What is left
 The thread may send no such request between its two changes. A second test shows that, and is expected to fail. The drills open the file anew for each change of rights.
 A thread that is asleep in its call has usually taken the answer in. But it may also not have been sent it yet, and to go on then would put old rights back.
+
+## The second fix
+The node now sees in the kernel's own copy that an answer has been taken in ([inode-lock.md](../inode-lock.md)). It looks at no thread, so the first fix and its `ESTALE` have gone. Both tests pass.

@@ -24,3 +24,6 @@ So the script is now marked as a race of this bug. That is no fix.
 
 In two traces a `link` had been answered, and still had the inode's lock while a fill waited for the save. Linux drops every page if such an answer has a new mtime, and waits for those that are being filled.
 A cure was written: `Vfs::new_entry` answers with the mtime that the kernel has already. It is `a886b96f`. It was never tested, and so was taken back.
+
+## The second fix
+The answer to a `link` now has the kernel's own size and `mtime` (`a_link_drops_no_page_for_a_new_mtime`), and no recall waits for a holder that lacks the token ([inode-lock.md](../inode-lock.md)). The script is `fixed` again.

@@ -38,3 +38,6 @@ That test also saw one append of 3,000 bytes in two pieces, with its full count,
 ## Beside `chown`
 Any other request that has the inode's lock now ends the wait for a further piece. `a_change_of_owner_ends_an_append_that_ends_with_a_page` fails without that.
 The same test with `chmod` passed either way: only a change of owner waits for the other machine's kernel.
+
+## The second fix
+Any other request that has the lock ends the wait for a further piece. A mapping of another log is lent its pages ([inode-lock.md](../inode-lock.md)), unless that log is open `O_RDWR` on the same machine. Only then, or after a stall of 10 s, is an append still short. The script is `fixed`.

@@ -24,8 +24,8 @@ use crate::programs::rename;
 const WAKING_TIME: Duration = Duration::from_micros(20);
 
 fn copy_of(inode: &Inode) -> Option<KernelCopy> {
-    let Attr { size, mode, uid, gid, .. } = inode.attr.get();
-    Some(KernelCopy { size, mode, uid, gid })
+    let Attr { size, mode, uid, gid, atime, .. } = inode.attr.get();
+    Some(KernelCopy { size, mode, uid, gid, atime })
 }
 
 impl Linux {

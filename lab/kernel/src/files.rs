@@ -9,8 +9,8 @@ use larkfs_base::Bytes;
 use larkfs_fs::{Attr, Lock, LockFamily, LockOwner, Seek, XattrMode};
 use larkfs_vfs::Payload::InMemory;
 use larkfs_vfs::{
-    AllocateMode, AttrChange, Fh, Keeper, OpenFlags, OpenReply, Origin, ReadInto, Result, SystemCall, Time,
-    Vfs, Vnode, WriteFlags,
+    AllocateMode, AttrChange, Error, Fh, Keeper, OpenFlags, OpenReply, Origin, ReadInto, Result, SystemCall,
+    Time, Vfs, Vnode, WriteFlags,
 };
 
 use crate::inodes::Inode;
@@ -47,13 +47,15 @@ pub struct File {
     opened: Rc<Opened>,
     is_mapped: Cell<bool>,
     is_closed: bool,
+    /// See [`File::take_buffers_from`].
+    buffers: Option<Box<File>>,
 }
 
 impl Drop for File {
     fn drop(&mut self) {
         if !self.is_closed {
-            let file =
-                File { opened: self.opened.clone(), is_mapped: self.is_mapped.clone(), is_closed: true };
+            let (opened, is_mapped) = (self.opened.clone(), self.is_mapped.clone());
+            let file = File { opened, is_mapped, is_closed: true, buffers: None };
             self.opened.linux.host.spawn(async move { _ = file.close().await });
         }
     }
@@ -75,7 +77,12 @@ impl File {
     pub(crate) fn new(thread: &Thread, inode: Rc<Inode>, flags: OpenFlags, reply: OpenReply) -> File {
         let (linux, opener, _name) = (thread.linux.clone(), thread.origin, inode.latest_name());
         let opened = Rc::new(Opened { inode, reply, linux, flags, opener, _name });
-        File { opened, is_mapped: Cell::new(false), is_closed: false }
+        File { opened, is_mapped: Cell::new(false), is_closed: false, buffers: None }
+    }
+
+    /// From now on a cached write has its bytes in a mapping of that file, and may fault there before each page.
+    pub fn take_buffers_from(&mut self, mapped: File) {
+        self.buffers = Some(Box::new(mapped));
     }
 
     fn begin(&self) -> (Thread, &Rc<Inode>, Fh) {
@@ -301,6 +308,10 @@ impl File {
         let (inode, fh, at) = (&self.opened.inode, self.opened.reply.fh, bytes.start);
         let (mut len, mut pages, mut _last_locked) = (0, Vec::new(), None);
         for (index, part) in parts_of(bytes) {
+            if let Some(mapped) = &self.buffers {
+                let pages = mapped.opened.inode.size().div_ceil(PAGE_BYTES);
+                mapped.map(thread, index % pages, false).await.or(Err(Error::Unusable))?;
+            }
             let (locked, count) = (inode.pages.lock(index).await, (part.end - part.start) as usize);
             locked.0.put(part.start, &data[len..][..count]);
             locked.0.is_filled.update(|is_filled| is_filled || part == (0..PAGE_BYTES));

@@ -4,11 +4,12 @@
 //! holder has stopped relying on it. [`recall`] assumes that, and shows that no read returns less
 //! than the last acknowledged write. [`tokens`] assumes both, and shows that no late write lands on a
 //! save, and that no file with lost writes replaces another. Each model can leave out one rule at a time, and its tests
-//! show that every rule is needed.
+//! show that every rule is needed. [`waits`] shows that recalls and the kernel's locks make no circle of waits.
 
 pub mod lease;
 pub mod recall;
 pub mod tokens;
+pub mod waits;
 
 use std::fmt::Debug;
 use std::hash::Hash;

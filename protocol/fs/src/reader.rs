@@ -169,10 +169,10 @@ impl Reader {
 
     /// Only the manager knows where appends land, so they are committed before they are read. If they
     /// cannot be, what lies before them can still be read.
-    async fn place_appends(&self, file: &File, read_end: u64) -> Result<()> {
+    async fn place_appends(&self, file: &Rc<File>, read_end: u64) -> Result<()> {
         if self.has_appends(file)
             && !file.buffer.borrow_mut().is_amid_append()
-            && let Err(error) = self.writer.commit_writes(file.ino).await
+            && let Err(error) = self.writer.commit_unannounced(file).await
             && self.has_appends(file)
             && read_end > self.metadata.inode(file.ino, None).await?.attr.size
         {

@@ -38,7 +38,9 @@ impl Vfs {
                 timeout: Duration::ZERO,
             });
         }
-        self.note_asker(origin, vnode);
+        if self.has_taker(vnode) {
+            Box::pin(self.look_for_stamp(vnode)).await;
+        }
         self.await_before_retry(origin, vnode).await;
         let mut attr = self.present_attr(vnode).await?;
         if fh.is_some() && self.await_swept_write(origin, vnode).await {
@@ -74,7 +76,6 @@ impl Vfs {
             return Err(Error::STALE);
         }
         self.check_sight_at_gate(origin, &attr, fh).await?;
-        self.settling.check_rights_are_sure(vnode)?;
         fh.map_or(Ok(()), |fh| self.check_readable(fh.handle()))?;
         let is_current = self.vnodes.with(vnode, |known| known.role == Role::Current)
             && !self.has_unreadable_handle(vnode)
@@ -146,6 +147,7 @@ impl Vfs {
     async fn attr_for(&self, errand: Errand, vnode: Vnode) -> Result<Attr> {
         if let Errand::Refresh(of, attr) = errand
             && of == vnode
+            && !self.has_taker(vnode)
         {
             return Ok(self.before_unlinks(vnode, self.with_newest_rights(vnode, *attr)));
         }
@@ -175,19 +177,28 @@ impl Vfs {
             self.after_changes_of(origin, move |vfs| vfs.settle_after_save(vnode))
         });
         let changed = async {
-            if set.size.is_some() {
-                self.executables.check(vnode, Use::Writing)?;
+            if set.size.is_none() {
+                let change = async {
+                    Ok::<_, Error>(
+                        self.client_for(origin, &[], Some(vnode)).await?.setattr(vnode.ino(), set).await?,
+                    )
+                };
+                let attr = self.in_safe_hands(vnode, change).await?;
+                return Ok(self.while_size_may_rise(vnode, self.with_kernels_size(vnode, attr)).await);
+            }
+            self.executables.check(vnode, Use::Writing)?;
+            let truncated = async {
                 if let Some(fh) = change.fh {
                     self.client.note_author(fh.handle(), origin.thread).await;
                 }
-                return self.truncate(origin, vnode, change.fh, set).await;
-            }
-            let attr = self.client_for(origin, &[], Some(vnode)).await?.setattr(vnode.ino(), set).await?;
-            Ok(self.prepare_to_impose(vnode, attr).await)
+                self.await_taker(vnode).await;
+                self.truncate(origin, vnode, change.fh, set).await
+            };
+            self.while_size_may_rise(vnode, truncated).await
         };
-        let changed = self.in_safe_hands(vnode, changed).await;
+        let changed: Result<Attr> = changed.await;
         ScopeGuard::into_inner(unanswered);
-        let reply = self.impose(origin, vnode, changed?);
+        let reply = self.impose(origin, vnode, vnode, changed?);
         set.size.inspect(|_| self.note_that_writes_will_ask(vnode));
         Ok(reply)
     }

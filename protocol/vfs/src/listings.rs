@@ -41,7 +41,6 @@ impl Bookmarks {
 
 impl Vfs {
     pub async fn opendir(&self, origin: Origin, dir: Vnode) -> Result<OpenReply> {
-        self.note_asker(origin, dir);
         let client = self.client.as_user(self.kernel.account(origin.uid));
         let fh =
             self.handles.add(client.opendir(dir.ino()).await?, dir, true, OpenFlags::default(), origin.uid);

@@ -130,10 +130,6 @@ impl Padding {
         scopeguard::guard((), |()| self.is_appending.set(false))
     }
 
-    pub fn is_appending(&self) -> bool {
-        self.is_appending.get()
-    }
-
     /// A save waits for the other machines' sizes. Two appenders would wait for each other, if neither's could rise.
     pub fn lets_size_rise(&self) -> bool {
         self.is_allowed() || self.is_appending.get() && self.start().is_none()

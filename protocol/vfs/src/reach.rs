@@ -3,84 +3,114 @@
 //! Linux gives `SIGBUS` for a load from past its own size, and asks nobody. So no program learns of a size, by another
 //! machine's save, by `stat` or by a direct read, before the kernel has it.
 
+use std::cell::Cell;
+use std::mem::replace;
 use std::pin::pin;
 use std::rc::Rc;
 use std::time::Duration;
 
+use futures::FutureExt;
+use futures::future::{OptionFuture, Shared};
 use larkfs_fs::Attr;
 
-use crate::error::Result;
+use crate::error::{Error, Result};
 use crate::ids::Vnode;
-use crate::kernel::{KernelCopy, SystemCall};
+use crate::kernel::{Finished, KernelCopy, SystemCall};
 use crate::pages::{FilePages, STUCK_AFTER, WHOLE_FILE};
-use crate::settling::{PATIENCE, PEEK_INTERVAL};
+use crate::settling::{PATIENCE, PEEK_INTERVAL, STARVATION_TIME_MAX};
 use crate::types::Origin;
 use crate::vfs::Vfs;
 
-/// How long a save waits for requests here that may be waiting for that save.
-const DEADLOCK_TIME_MAX: Duration = Duration::from_secs(2);
-/// And for threads that may lack only a core.
-pub(crate) const STARVATION_TIME_MAX: Duration = Duration::from_secs(10);
-/// And for those that seem to wait for no request. The node does not know of every lock in the kernel.
-const STALL_TIME_MAX: Duration = Duration::from_secs(60);
+/// How long a save waits while a call here waits for the file's token without a break. That is longer than a dead holder takes.
+const DEADLOCK_TIME_MAX: Duration = Duration::from_secs(3);
+
+/// Ends once the pages that were last [lent](Vfs::lend_pages) have been dropped.
+#[derive(Default)]
+pub(crate) struct LentPages(Cell<Option<Shared<Finished>>>);
+
+impl LentPages {
+    async fn gone(&self) {
+        let gone = self.0.take();
+        self.0.set(gone.clone());
+        OptionFuture::from(gone).await;
+    }
+}
 
 impl Vfs {
-    /// Another machine's save waits for this, and so does every later one.
+    /// Another machine's save waits for this, and so does every later one. It keeps no token meanwhile, so the inode's lock
+    /// comes in the end. The exception is a truncation beside dirty pages, which Linux keeps until that is answered (K52).
     pub(crate) async fn reach_for_save(self: Rc<Self>, pages: Rc<FilePages>, size: u64) {
-        let (vnode, began, file) = (pages.vnode(), self.host.now(), pages.clone());
-        let vfs = self.clone();
+        let (vfs, vnode, file) = (self.clone(), pages.vnode(), pages.clone());
+        pages.notices.update(|count| count + 1);
         let mut settled = pin!(self.detach(async move {
-            vfs.clone().settle_for_others(vnode).await;
+            vfs.settle_size_unasked(vnode).await;
+            vfs.await_former_ends(vnode).await;
             vfs.await_writers_growth(&file, size).await;
-            file.deadlock_time.take();
+            file.deadlocked_since.take();
         }));
         while self.host.timeout(STUCK_AFTER, &mut settled).await.is_err() {
-            let is_short = *self.kernel_sizes(vnode).start() < size;
-            let awaits_fill = pages.truncation_awaits_fill()
-                || self.settling.is_cutting(vnode) && pages.is_filling(&WHOLE_FILE);
-            if is_short && awaits_fill && !pages.writing.stores.has_mapper() {
-                self.serve_without_token(&pages).await;
-            } else if self.awaits_only_a_thread(&pages) && self.host.now() - began < STALL_TIME_MAX {
-                pages.deadlock_time.take();
-            } else if !is_short
-                || awaits_fill
-                || pages.writing.strays.has_unanswered_piece()
-                || !pages.writing.strays.is_size_held()
-                    && (pages.has_unanswered_change() || self.client.has_writes(vnode.ino()))
-                || self.host.now() - began >= STARVATION_TIME_MAX
+            let may_be_circle = pages.writing.pauses.lock.has_idler() || self.may_await_others(&pages);
+            pages.deadlocked_since.update(|since| since.or(Some(self.host.now())).filter(|_| may_be_circle));
+            if pages.deadlocked_since.get().is_some_and(|since| self.host.now() - since >= DEADLOCK_TIME_MAX)
             {
-                pages.deadlock_time.update(|time| time + STUCK_AFTER);
-            }
-            if pages.deadlock_time.get() >= DEADLOCK_TIME_MAX {
-                if is_short || self.kernel.peek(vnode).await.is_some_and(|copy| copy.size < size) {
+                if self.kernel.peek(vnode).await.is_some_and(|copy| copy.size < size) {
                     self.bar(&pages).await;
                 }
-                return;
+                break;
             }
         }
+        pages.lent_pages.gone().await
     }
 
-    /// Whether the size is waiting for a call that cannot be waiting for another machine. Its buffer may be a mapping of any
-    /// file, and it may want a second inode's lock.
-    fn awaits_only_a_thread(&self, pages: &FilePages) -> bool {
-        let has_request = |it: &Rc<FilePages>| {
-            it.is_filling(&WHOLE_FILE)
-                || it.has_unanswered_change()
-                || it.writing.strays.is_lock_in_safe_hands()
-        };
-        (pages.writing.strays.is_size_held() || pages.is_growth_unseen.get())
-            && !self.client.has_writes(pages.vnode().ino())
-            && !self.pages.all().iter().any(has_request)
-    }
-
-    /// No size rises until the last fall has cleared its pages. That waits for their fills, and their token for the save.
-    /// No later save can return meanwhile, so they are answered without one, and dropped again.
-    async fn serve_without_token(&self, pages: &Rc<FilePages>) {
-        let Some(serving) = pages.keep_serving(PATIENCE) else { return };
-        let swept = pages.sweep(WHOLE_FILE);
+    /// For a write-back that waits for its save, and so for other machines' kernels. Those may be waiting for this machine, and that
+    /// for the write-back. Stores change no size, so it is then enough that they have been committed.
+    pub(crate) async fn save_if_in_the_way(&self, pages: &FilePages) {
         self.host.sleep(STUCK_AFTER).await;
-        drop(serving);
-        swept.await
+        while !self.client.is_awaited(pages.vnode().ino()) {
+            self.host.sleep(STUCK_AFTER).await;
+        }
+        let _its_handles_report_that = self.client.save_unannounced(pages.vnode().ino()).await;
+    }
+
+    /// The last step of a truncation, whose caller sets the kernel's size to the answer's. Other machines may have changed the
+    /// file since `attr`. `notices` is [`FilePages::notices`] from before that.
+    pub(crate) async fn with_later_changes(
+        &self,
+        pages: &Rc<FilePages>,
+        mut notices: u64,
+        mut attr: Attr,
+    ) -> Attr {
+        let vnode = pages.vnode();
+        // Otherwise another truncation may come at any moment, and the caller wait for a page that cannot be filled.
+        let mut may_be_cut = self.client.size(vnode.ino()).is_none()
+            && (pages.has_been_read() || self.handles.has_reader(vnode));
+        if let Some(fh) = pages.any_handle().filter(|_| may_be_cut) {
+            let _may_have_been_closed = self.client.acquire_map_unless_dropping(fh.handle()).await;
+        }
+        pages.writing.strays.until_size_has_risen().await;
+        while replace(&mut notices, pages.notices.get()) != notices || may_be_cut {
+            may_be_cut = false;
+            if let Ok(present) = self.client.peek(vnode.ino()).await
+                && present.version > attr.version
+            {
+                attr = present;
+                self.lengthen_first(pages, &attr).await;
+            }
+            pages.writing.strays.until_size_has_risen().await;
+        }
+        attr
+    }
+
+    /// Answers the file's fills without a token for a moment, and drops those pages again. Every save elsewhere is announced
+    /// here, and waits for that. A page that could be stored to is never lent, since its stores would be fenced.
+    pub(crate) fn lend_pages(&self, pages: &Rc<FilePages>) {
+        let may_lend = !pages.writing.stores.has_mapper()
+            && self.has_caught_up(pages)
+            && !self.client.has_writes(pages.vnode().ino());
+        let Some(serving) = may_lend.then(|| pages.keep_serving(PATIENCE)).flatten() else { return };
+        let (swept, used) = (pages.sweep(WHOLE_FILE), self.host.sleep(STUCK_AFTER));
+        let gone = self.detach(used.then(|()| (drop(serving), swept).1));
+        pages.lent_pages.0.set(Some(gone.boxed_local().shared()));
     }
 
     /// A write that has been answered counts as having raised the size, but its call does that only as it ends.
@@ -111,7 +141,6 @@ impl Vfs {
     /// Returns what a `stat` may show. A write raises the size only at its end, and a long one is not waited for.
     pub(crate) async fn reach_for_stat(&self, origin: Origin, vnode: Vnode, mut attr: Attr) -> Result<Attr> {
         let began = self.host.now();
-        let is_stat = async || self.kernel.system_call(origin).await == SystemCall::Stat;
         while let Some(pages) = self.pages.of(vnode) {
             // The look may come back so late that this would then be said of another write.
             let is_enough =
@@ -122,11 +151,20 @@ impl Vfs {
                 break;
             } else if is_enough {
                 return Ok(Attr { size: copy.size, ..attr });
-            } else if pages.writing.strays.is_size_held()
-                && (self.host.now() - began >= STARVATION_TIME_MAX || !is_stat().await)
-            {
+            } else if pages.writing.strays.is_size_held() {
                 // It may have the inode's lock, or whoever has that may be waiting for it.
-                break;
+                let is_early = self.host.now() - began < STARVATION_TIME_MAX;
+                match self.kernel.system_call(origin).await {
+                    SystemCall::Stat if is_early => {}
+                    // The save that has moved the end is still waiting for this kernel.
+                    SystemCall::Stat | SystemCall::Unknown { .. } if self.has_caught_up(&pages) => {
+                        return Ok(Attr { size: copy.size, ..attr });
+                    }
+                    SystemCall::Unknown { .. } if is_early => {}
+                    SystemCall::Stat | SystemCall::Unknown { .. } => return Err(Error::Interrupted),
+                    // It wants only the rights.
+                    _ => break,
+                }
             }
             self.host.sleep(PEEK_INTERVAL).await;
             let present = self.client.peek(vnode.ino()).await?;

@@ -13,6 +13,7 @@ use larkfs_fs::{Attr, Kind};
 use larkfs_host::Signal;
 
 use crate::ids::Vnode;
+use crate::pages::STUCK_AFTER;
 use crate::vfs::Vfs;
 
 #[derive(Default)]
@@ -31,7 +32,15 @@ impl Vfs {
     }
 
     pub(crate) fn has_resizer_under_lock(&self, vnode: Vnode) -> bool {
-        self.vnodes.get(vnode, |known| known.may_be_resized) == Some(true)
+        self.vnodes.get(vnode, |known| known.resizer.is_some()) == Some(true)
+    }
+
+    /// Gives such a call a moment to end, or else a core. It may be waiting for a fill, and so may the lock's next holder.
+    pub(crate) async fn hurry_resizer(&self, vnode: Vnode) {
+        let resizer = || self.vnodes.get(vnode, |known| known.resizer).flatten();
+        if resizer().is_some() && self.host.timeout(STUCK_AFTER, self.pass_lock(vnode)).await.is_err() {
+            self.kernel.hurry(Vec::from_iter(resizer())).await;
+        }
     }
 
     pub(crate) fn keep_openers_out_until(&self, vnode: Vnode, errand: impl Future + 'static) {

@@ -100,7 +100,6 @@ impl Vfs {
         let has_other_owners = |(_, uid, gid)| (uid, gid) != (attr.uid, attr.gid);
         if acl.is_some() && checked.is_some_and(has_other_owners) {
             self.settle(vnode, &attr).await;
-            self.settling.check_rights_are_sure(vnode)?;
         }
         if acl.is_some()
             || checked.is_none_or(|it| it == rights_of(&attr))

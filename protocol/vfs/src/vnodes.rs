@@ -11,8 +11,9 @@ use std::rc::Rc;
 use larkfs_base::{Ino, Timestamp};
 use larkfs_fs::{Attr, Kind, Name};
 
-use crate::ids::{ErrandId, Vnode};
+use crate::ids::Vnode;
 use crate::kernel::Kernel;
+use crate::takers::Taker;
 
 /// Each takes about 400 bytes.
 const VNODES_MAX: usize = 100_000;
@@ -73,16 +74,11 @@ pub(crate) struct Known {
     pub mtime: Option<Timestamp>,
     /// [`Attr::rights_version`] when a caller that cannot be seen last had this directory's lock.
     pub rights_when_locked: u64,
-    /// This thread has been given attributes that the kernel will keep however late it takes them in.
-    pub imposed_on: Option<u32>,
-    /// The rights in the last such attributes, until their call is known to have ended.
-    pub imposed_rights: Option<Rights>,
-    /// Set if that call is an errand.
-    pub imposed_on_errand: Option<ErrandId>,
-    /// Such attributes have had a lower size.
-    pub is_shrinking: bool,
-    /// Their caller is not known to have let go of the inode's lock, though it may no longer be waited for (see `resizers`).
-    pub may_be_resized: bool,
+    pub taker: Option<Taker>,
+    /// This thread has been given another size, and is not known to have let go of the inode's lock (see `resizers`).
+    pub resizer: Option<u32>,
+    /// The thread of a write that has been answered, and may yet raise the size.
+    pub writer: Option<u32>,
     /// Of a FIFO. The kernel opens those without asking, so one that is in use can be deleted.
     pub last_attr: Option<Box<Attr>>,
     pub contents: Contents,
@@ -127,11 +123,9 @@ impl Known {
             newest_rights: None,
             mtime: None,
             rights_when_locked: 0,
-            imposed_on: None,
-            imposed_rights: None,
-            imposed_on_errand: None,
-            is_shrinking: false,
-            may_be_resized: false,
+            taker: None,
+            resizer: None,
+            writer: None,
             last_attr: None,
             contents: Contents::Unknown,
             cached_bytes: 0,

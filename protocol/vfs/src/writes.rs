@@ -13,8 +13,8 @@
 //! | `followers` | Taking a file's last page from its readers before a direct write does. |
 //! | `holes` | Keeping a new hole out of the pages until its caller has cleared them. |
 //! | `order` | Keeping a write in sight once a reader here has seen it. |
-//! | `pauses` | Taking the inode's lock, so that a token goes between two calls. |
-//! | `pieces` | Keeping the pieces of an append together. |
+//! | `pauses` | Keeping calls from beginning, so that a token goes between two of them. |
+//! | `pieces` | Keeping the pieces of a write together. |
 //! | `shares` | Bounding the memory of writes that wait. |
 //! | `stores`, `originals` | Stores to mappings, and what their pages held before. |
 //! | `partings` | Dropping what can be dropped, while dirty pages wait for another machine. |
@@ -114,7 +114,7 @@ pub(crate) struct Writing {
     pub uncleared_cut: Cell<Option<u64>>,
     pub order: Order,
     pub originals: Originals,
-    pauses: Pauses,
+    pub pauses: Pauses,
     pub queued_fsync: Queued,
     pub queued_touch: Queued,
     pub stores: Stores,
@@ -203,7 +203,6 @@ impl Vfs {
             let may_go_on = self.may_go_on(origin, &aim, place, flags).await;
             // The pieces of a synchronous write are saved together, by the `FSYNC` that follows them.
             let awaits_fsync = flags.sync && is_cached && (may_go_on || may_be_later_piece);
-            pages.writing.pauses.has_had_pieces.update(|has| has || may_go_on);
             match place {
                 Place::End if self.client.is_amid_append(vnode.ino()) => {}
                 // Cached reads stop at the size that this call sets, which could lie within another machine's record.
@@ -217,7 +216,7 @@ impl Vfs {
                 self.show_direct_write(&pages, offset, &data).await;
             }
             let last_piece = pages.writing.pauses.first_piece.get();
-            if place == Place::End && last_piece.is_some_and(|it| it.is_cut_before(origin.thread, offset)) {
+            if last_piece.is_some_and(|it| it.is_cut_before(origin.thread, offset)) {
                 return Err(Error::Interrupted);
             }
             pages.writing.originals.unpin();
@@ -248,10 +247,13 @@ impl Vfs {
                 false => Saving::Later,
             };
             let _appending = (flags.direct && place == Place::End).then(|| pages.padding.begin_append());
-            let may_be_first = may_go_on && start == self.client.size(vnode.ino());
+            let is_at_end = start == self.client.size(vnode.ino());
+            let may_be_first = may_go_on && (is_at_end || saving == Saving::WithNext);
+            // Its call has not been looked at, since `RWF_APPEND` makes no difference to where it lands.
+            let is_in_doubt = flags.direct && place != Place::End && is_at_end && len >= REQUEST_PAGES_MIN;
             let shows_in_size = place != Place::End && *self.kernel_sizes(vnode).end() < aim.end;
-            let first_piece =
-                may_be_first.then(|| FirstPiece::new(fh, origin.thread, aim.end, shows_in_size));
+            let first_piece = (may_be_first || is_in_doubt)
+                .then(|| FirstPiece::new(fh, origin.thread, aim.end, shows_in_size, is_in_doubt));
             pages.writing.pauses.first_piece.set(first_piece);
             let is_saved_apart = may_be_first && place == Place::End && saving == Saving::Now;
             let wanted = is_saved_apart.then(|| self.client.want_write(vnode.ino()));
@@ -289,6 +291,10 @@ impl Vfs {
         if grows {
             pages.padding.released().await;
         }
+        // A recall that found this request in hand has not waited for the inode's lock, and the next write may be cached.
+        if self.may_have_cached_writer(&pages) {
+            pages.swept().await;
+        }
         pages.writing.strays.until_size_has_risen().await;
         if grows || !is_in_pages {
             self.note_aim(&pages, origin.thread, aim.clone());
@@ -309,7 +315,7 @@ impl Vfs {
         let note = Note::Written { vnode: pages.vnode(), thread, aim: aim.clone() };
         pages.writing.noted_aim.set(pages.is_being_read().then(|| self.lapses.notes.write(&note)).flatten());
         pages.writing.last_aim.replace(aim);
-        self.vnodes.get(pages.vnode(), |known| known.imposed_on = Some(thread));
+        self.vnodes.get(pages.vnode(), |known| known.writer = Some(thread));
     }
 
     /// A `SETATTR` that has a size. The kernel drops the pages itself afterwards.
@@ -318,6 +324,7 @@ impl Vfs {
             return Ok(self.client_for(origin, &[], Some(vnode)).await?.setattr(vnode.ino(), set).await?);
         };
         let (_changing, _no_write_backs) = (pages.begin_change(), Stores::begin_truncation(&pages));
+        let notices = pages.notices.get();
         let truncated = async {
             pages.writing.stores.taken().await;
             if let Some((size, fh)) = set.size.zip(fh)
@@ -363,7 +370,7 @@ impl Vfs {
                 while self.host.timeout(STUCK_AFTER, &mut swept).await.is_err() && !pages.may_have_stores() {}
             }
         }
-        Ok(attr)
+        Ok(Box::pin(self.with_later_changes(&pages, notices, attr)).await)
     }
 
     pub async fn fsync(&self, origin: Origin, vnode: Vnode, fh: Fh) -> Result<()> {
@@ -438,6 +445,9 @@ impl Vfs {
     }
 
     async fn handle_for_change(&self, pages: &FilePages, fh: Fh) -> Result<Handle> {
+        if self.has_taker(pages.vnode()) {
+            Box::pin(self.await_taker(pages.vnode())).await;
+        }
         let handle = self.handle_after_stores(pages.vnode(), fh).await;
         let is_retired = self.vnodes.with(pages.vnode(), |known| known.role == Role::Retired);
         if is_retired { Err(Error::Unusable) } else { Ok(handle) }

@@ -275,6 +275,7 @@ fn machines_that_resize_one_file_with_no_lock_fail_no_call() {
             let (floor, failed) = (floor.clone(), failed.clone());
             let play = async move |file: &File, random: &mut Rng| {
                 if !role.play(file, &floor, random).await {
+                    tracing::debug!(?role, floor = floor.size.get(), "a call has failed");
                     failed.borrow_mut().insert(format!("{role:?} on {station}"));
                 }
             };

@@ -16,4 +16,5 @@ mod settling;
 mod steps;
 mod strays;
 mod stress;
+mod turns;
 mod writes;

@@ -169,7 +169,6 @@ fn a_second_change_of_mode_is_not_taken_for_the_first() {
     change_a_mode_twice(async |it| drop(it.list(".").await.unwrap()));
 }
 
-#[larkfs_bugs::open(N140, "each call waits for the other")]
 #[test]
 fn a_second_change_of_mode_is_not_taken_for_the_first_with_no_request_between() {
     change_a_mode_twice(async |_| ());
@@ -358,7 +357,6 @@ fn a_save_outwaits_a_long_stall_which_costs_no_lease() {
     load_beside_a_long_stall(false, async |it| it.set_attr(mode(0o644)).await)
 }
 
-#[larkfs_bugs::open(K52, "an early end")]
 #[test]
 fn so_it_does_beside_a_write_that_waits() {
     load_beside_a_long_stall(true, async |it| it.write(100, vec![3]).await)
@@ -515,7 +513,6 @@ fn an_overtaken_chmod_clears_no_later_bytes() {
     store_beside_an_overtaken(async |it, path, _| it.set_attr(path, mode(0o644)).await.unwrap())
 }
 
-#[larkfs_bugs::open(K24, "bytes were cleared")]
 #[test]
 fn an_overtaken_creation_clears_no_later_bytes() {
     store_beside_an_overtaken(async |it, _, second| {

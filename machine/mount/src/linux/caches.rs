@@ -11,6 +11,7 @@ use std::path::PathBuf;
 use std::ptr;
 use std::sync::OnceLock;
 
+use larkfs_base::Timestamp;
 use larkfs_vfs::{KernelCopy, Name, Vnode};
 use rustix::fs::{Advice, AtFlags, Mode, OFlags, ResolveFlags, StatxFlags, chownat, fadvise, openat2, statx};
 use rustix::param::page_size;
@@ -77,7 +78,9 @@ pub fn copy_of(vnode: Vnode, refreshes: bool) -> io::Result<KernelCopy> {
         let _may_be_refused = stat(AtFlags::STATX_FORCE_SYNC);
     }
     let copy = stat(AtFlags::STATX_DONT_SYNC)?;
-    Ok(KernelCopy { size: copy.stx_size, mode: copy.stx_mode & 0o7777, uid: copy.stx_uid, gid: copy.stx_gid })
+    let atime = Timestamp { seconds: copy.stx_atime.tv_sec, nanos: copy.stx_atime.tv_nsec };
+    let (size, mode) = (copy.stx_size, copy.stx_mode & 0o7777);
+    Ok(KernelCopy { size, mode, uid: copy.stx_uid, gid: copy.stx_gid, atime })
 }
 
 pub fn touch(vnode: Vnode) -> io::Result<()> {

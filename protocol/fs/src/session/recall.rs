@@ -77,15 +77,16 @@ impl Session {
     pub(super) async fn answer_recall(self, recall: Recall) -> Option<Vec<Token>> {
         let file = recall.tokens.last().and_then(|token| self.0.files.file(token.ino()));
         let progress = || file.as_ref().map(|file| (file.segments_stored.get(), file.commits.get()));
-        // A kernel that is slow to follow a move or a size keeps that change waiting, and must not cost this node its lease.
+        // A kernel that is slow to follow a move or a size, or to end a call, keeps that change waiting, and must not cost this node its lease.
         let is_move = matches!(recall.tokens[..], [Token::Location(_)]);
         let resized = resized_file(&recall.tokens);
-        let is_resizing = || resized.is_some_and(|ino| self.0.invalidations.has_pages_before(ino, u64::MAX));
+        let is_resizing = || resized.is_some_and(|ino| self.is_resizing(ino));
+        let is_pausing = || file.as_ref().is_some_and(|it| it.tenure.is(Activity::Pausing));
         let (before, mut answer) = (progress(), self.answer_to(recall));
         loop {
             match self.host().timeout(PROGRESS_REPORT_PERIOD, &mut answer).await {
                 Ok(kept) => return kept.ok(),
-                Err(_) if is_move || is_resizing() || progress() != before => return None,
+                Err(_) if is_move || is_resizing() || is_pausing() || progress() != before => return None,
                 Err(_) => {}
             }
         }
@@ -114,6 +115,10 @@ impl Session {
         let mut writes_kept_out = None;
         if let Some(ino) = tokens.first().map(Token::ino).filter(|_| is_truncation && resized.is_none()) {
             let mode = tokens.iter().find_map(Token::write_mode);
+            // So that calls which have waited for the token have their turn before the next truncation.
+            if let Some(file) = self.0.files.file(ino) {
+                self.await_end_of_tenure(&file, mode.is_some(), tokens.contains(&Token::Map(ino))).await;
+            }
             writes_kept_out = self.0.kernel.pause_for_truncation(ino, mode).await;
             if writes_kept_out.is_none() {
                 return [tokens, vec![Token::Unsaved(ino)]].concat();

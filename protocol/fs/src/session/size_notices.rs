@@ -21,6 +21,10 @@ impl Session {
         }
     }
 
+    pub fn is_resizing(&self, ino: Ino) -> bool {
+        self.0.invalidations.has_pages_before(ino, u64::MAX)
+    }
+
     pub async fn follow_size(&self, ino: Ino) -> Result<()> {
         if self.0.files.is_read(ino) {
             self.grow(ino, self.confirm_open(&self.0.files.count_open(ino), false).await?.size);

@@ -136,7 +136,7 @@ impl Kernel for KeepingKernel {
         })
     }
 
-    fn pause_writes(&self, _: Ino) -> LocalBoxFuture<'static, Box<dyn Any>> {
+    fn pause_writes(&self, _: Ino, _: bool) -> LocalBoxFuture<'static, Box<dyn Any>> {
         let end = Some(self.writing_until.get()).filter(|&end| end > self.host.now());
         OptionFuture::from(end.map(|end| self.host.sleep_until(end))).map(|_| Box::new(()) as _).boxed_local()
     }
@@ -144,6 +144,15 @@ impl Kernel for KeepingKernel {
     fn lineage(&self, thread: u32, _: Vec<Ino>) -> LocalBoxFuture<'static, Option<Lineage>> {
         let lineage = self.lineages.borrow().get(&thread).cloned();
         self.host.sleep(FORGETTING_TIME).map(|()| lineage).boxed_local()
+    }
+
+    fn finish_append(&self, ino: Ino) -> Forgetting {
+        let (client, host, end) = (self.client(), self.host.clone(), self.writing_until.get());
+        Box::pin(async move {
+            while host.now() < end && client.is_amid_append(ino) {
+                host.sleep(Duration::from_millis(5)).await;
+            }
+        })
     }
 
     fn drain(&self, ino: Ino) -> Forgetting {

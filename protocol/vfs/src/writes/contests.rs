@@ -38,7 +38,11 @@ impl Contest {
 
 impl Vfs {
     /// A pause for the client. If that gives up its token in a contest, the pause goes on until the token is back.
-    pub(crate) async fn pause_for_client(self: Rc<Self>, pages: Rc<FilePages>) -> impl Drop {
+    pub(crate) async fn pause_for_client(
+        self: Rc<Self>,
+        pages: Rc<FilePages>,
+        drops_pages: bool,
+    ) -> impl Drop {
         let (vfs, vnode) = (self.clone(), pages.vnode());
         let holds_token = move || {
             vfs.handles
@@ -46,7 +50,7 @@ impl Vfs {
                 .is_some_and(|fh| vfs.client.holds_write(fh.handle(), WriteMode::Write))
         };
         let had_token = holds_token();
-        scopeguard::guard(self.clone().pause_writes(pages.clone()).await, move |pause| {
+        scopeguard::guard(self.clone().pause_writes(pages.clone(), drops_pages).await, move |pause| {
             if pages.writing.contest.is_on(self.host.now()) && had_token && !holds_token() {
                 self.regain_token(vnode, Some(WriteMode::Write), pause);
             }

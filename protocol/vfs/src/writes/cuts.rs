@@ -6,7 +6,6 @@
 
 use std::cell::RefCell;
 use std::ops::Range;
-use std::time::Duration;
 
 use larkfs_host::Signal;
 
@@ -15,8 +14,6 @@ use crate::ids::ErrandId;
 use crate::pages::{FilePages, PAGE_BYTES};
 use crate::settling::PEEK_INTERVAL;
 use crate::vfs::Vfs;
-
-const LOWERING_TIME_MAX: Duration = Duration::from_secs(4);
 
 /// The sizes of the cuts that may have met a write whose request has yet to arrive.
 #[derive(Default)]
@@ -54,7 +51,7 @@ impl Vfs {
     pub(super) async fn lower_before_write(&self, pages: &FilePages) {
         let (vnode, _idle) = (pages.vnode(), pages.writing.pauses.idle());
         while let Ok(attr) = self.client.peek(vnode.ino()).await
-            && (*self.find_size(vnode).await.end() > attr.size || self.settling.is_cutting(vnode))
+            && (*self.find_size_in_turn(vnode).await.end() > attr.size || self.settling.is_cutting(vnode))
             && let Some(fh) = pages.any_handle()
         {
             let _may_have_been_closed = self.client.acquire_map(fh.handle()).await;
@@ -71,19 +68,17 @@ impl Vfs {
         let is_in_doubt =
             !self.has_caught_up(pages) || self.settling.is_cutting(vnode) || pages.is_filling(aim);
         if is_in_doubt && self.client.peek(vnode.ino()).await.is_ok_and(|it| it.size < aim.start) {
-            let lowered = async {
-                self.lower_before_write(pages).await;
-                while pages.is_filling(aim) {
-                    self.host.sleep(PEEK_INTERVAL).await;
-                }
-            };
-            let _or_they_are_refused = self.host.timeout(LOWERING_TIME_MAX, lowered).await;
+            self.lower_before_write(pages).await;
+            let _idle = pages.writing.pauses.idle();
+            while pages.is_filling(aim) {
+                self.host.sleep(PEEK_INTERVAL).await;
+            }
         }
     }
 
     /// The cut's errand has ended.
     pub(crate) async fn end_cut(&self, pages: &FilePages, size: u64) {
-        if !pages.writing.pauses.is_on() && self.may_have_cached_writer(pages) {
+        if !pages.writing.pauses.lock.is_still() && self.may_have_cached_writer(pages) {
             self.kernel.touch(ErrandId::OTHER, pages.vnode()).await;
         }
         let Cuts { sizes, changed } = &pages.writing.cuts;

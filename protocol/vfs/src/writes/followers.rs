@@ -13,33 +13,33 @@ use crate::vfs::Vfs;
 
 #[derive(Default)]
 pub(crate) struct Followers {
-    /// Since the last write. A reader that comes back to the page is no follower, and keeps it.
-    has_evicted: Cell<bool>,
+    /// The file's size when its last page was evicted. A reader that comes back to that is no follower, and keeps it.
+    evicted_at: Cell<Option<u64>>,
 }
 
 impl Followers {
     pub(super) fn note_write(&self) {
-        self.has_evicted.set(false);
+        self.evicted_at.set(None);
     }
 }
 
 impl Vfs {
     /// For a fill that is about to be answered with a padded page.
-    pub(crate) fn evict_for_direct_writer(&self, pages: &Rc<FilePages>) {
+    pub(crate) fn evict_for_direct_writer(&self, pages: &Rc<FilePages>, size: u64) {
         let writes_directly =
             |it: OpenFlags| it.access != AccessMode::ReadOnly && it.is_direct(self.kernel.abilities());
         if !self.client.is_open_for_writing(pages.vnode().ino())
             || !self.handles.has_any(pages.vnode(), writes_directly)
-            || pages.writing.followers.has_evicted.replace(true)
+            || pages.writing.followers.evicted_at.replace(Some(size)) == Some(size)
         {
             return;
         }
         let (vfs, pages) = (self.shared(), pages.clone());
         self.host.spawn(async move {
-            let _pause = vfs.pause_writes(pages.clone()).await;
+            let _pause = vfs.pause(&pages, || pages.writing.pauses.lock.has_idler()).await;
             let _no_fill_begins = pages.sweep(0..0);
             pages.await_answers(&WHOLE_FILE).await;
-            if pages.writing.pauses.is_on() {
+            if pages.writing.pauses.lock.is_still() {
                 pages.padding.evict().await;
             }
         });

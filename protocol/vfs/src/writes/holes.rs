@@ -51,10 +51,21 @@ pub(crate) struct Hole {
     replaced: PinnedPages,
     grows: bool,
     is_answered: Cell<bool>,
+    /// The token has gone since it was made, so another machine may have written into it.
+    is_overtaken: Cell<bool>,
     round: RefCell<Option<Shared<Finished>>>,
 }
 
 impl Hole {
+    /// Whether its caller would zero any of these bytes in a page that it keeps. They start at `offset`.
+    fn would_clear_data(&self, offset: u64, bytes: &Rope) -> bool {
+        let Range { start, end } = self.bytes;
+        let ends =
+            [start..end.min(start.next_multiple_of(PAGE_BYTES)), start.max(end - end % PAGE_BYTES)..end];
+        let index = |at: u64| at.saturating_sub(offset).min(bytes.len() as u64) as usize;
+        ends.iter().any(|it| bytes.slice(index(it.start)..index(it.end)).to_bytes().iter().any(|&it| it != 0))
+    }
+
     /// Where its part of `bytes` starts, and what the file had there. `bytes` starts a page.
     async fn replaced_in(&self, bytes: Range<u64>) -> Result<(u64, Rope)> {
         let (start, end) = (self.bytes.start.max(bytes.start), self.bytes.end.min(bytes.end));
@@ -78,6 +89,11 @@ impl Clearing {
     /// A hole whose caller may have passed these bytes.
     pub fn begun_in(&self, bytes: &Range<u64>) -> Option<Rc<Hole>> {
         self.hole_in(bytes).filter(|hole| hole.is_answered.get())
+    }
+
+    /// For a recall that cannot wait for the hole's caller.
+    pub fn note_recall(&self) {
+        self.hole.borrow().iter().for_each(|hole| hole.is_overtaken.set(true));
     }
 
     pub fn end(&self) {
@@ -105,6 +121,7 @@ impl Vfs {
         self.client.note_author(fh.handle(), origin.thread).await;
         let (_changing, handle) = (pages.begin_change(), self.handle_for_change(&pages, fh).await?);
         self.acquire(&pages, handle, WriteMode::Write).await?;
+        pages.writing.pauses.is_clearing.set(mode.zero);
 
         let how = Allocate { zero: mode.zero, grow: !mode.keep_size, revoke };
         let hole = if how.zero { Some(self.begin_hole(origin, &pages, &range, how).await?) } else { None };
@@ -113,11 +130,20 @@ impl Vfs {
             hole.inspect(|hole| self.host.spawn(pages.sweep(hole.bytes.clone())));
         });
         self.client.fallocate(handle, range.clone(), how).await?;
+        let is_overtaken = || failed.as_ref().is_some_and(|hole| hole.is_overtaken.get());
+        if is_overtaken() {
+            self.acquire(&pages, handle, WriteMode::Write).await?;
+        }
         pages.writing.pauses.is_unfinished.set(true);
         if how.grow
             && let Ok(attr) = self.client.peek(vnode.ino()).await
         {
             self.lengthen_first(&pages, &attr).await;
+        }
+        // Its caller must find no page that has another machine's bytes.
+        let _no_fill_begins = is_overtaken().then(|| pages.sweep(0..0));
+        if is_overtaken() {
+            self.sweep_with_stores(&pages, range.clone()).await;
         }
         pages.writing.strays.until_size_has_risen().await;
         self.note_growth(vnode, if how.grow { range.end } else { 0 });
@@ -159,9 +185,11 @@ impl Vfs {
 
     /// A caller that raises the kernel's size clears the pages from the old end on. By then they can have stores, or another
     /// machine's save. So the size is raised before the answer, and the caller finds nothing to do.
-    pub(super) async fn lengthen_first(&self, pages: &Rc<FilePages>, attr: &Attr) {
+    pub(crate) async fn lengthen_first(&self, pages: &Rc<FilePages>, attr: &Attr) {
         let (vnode, stores) = (pages.vnode(), &pages.writing.stores);
         let old_end = *self.kernel_sizes(vnode).start();
+        let is_clearing = &pages.writing.pauses.is_clearing;
+        scopeguard::defer!(is_clearing.update(|is| is || *self.kernel_sizes(vnode).start() < attr.size));
         if old_end >= attr.size || !stores.has_mapper() && !self.handles.has_reader(vnode) {
             return;
         }
@@ -213,8 +241,10 @@ impl Vfs {
             .map(|it| self.kernel.load_page(vnode, it - it % PAGE_BYTES));
         let _or_they_are_filled_later = self.host.timeout(PATIENCE, join_all(loads)).await;
         let replaced = self.client.pin_pages(vnode.ino(), first_page..bytes.end).await?;
-        let (grows, (is_answered, round)) = (how.grow && bytes.end > size, Default::default());
-        let hole = Rc::new(Hole { caller, call, bytes: bytes.clone(), replaced, grows, is_answered, round });
+        let (bytes, grows) = (bytes.clone(), how.grow && bytes.end > size);
+        let (is_answered, round) = Default::default();
+        let is_overtaken = Cell::new(!self.client.has_write_token(vnode.ino()));
+        let hole = Rc::new(Hole { caller, call, bytes, replaced, grows, is_answered, is_overtaken, round });
         pages.writing.clearing.hole.replace(Some(hole.clone()));
         Ok(hole)
     }
@@ -224,6 +254,15 @@ impl Vfs {
         let ended = pin!(pages.writing.clearing.end_of(hole));
         let seen = select(ended, self.kernel.system_call(hole.caller)).await;
         matches!(seen, Either::Right((call @ SystemCall::Allocate { .. }, _)) if call == hole.call)
+    }
+
+    async fn until_cleared(&self, pages: &FilePages, hole: &Rc<Hole>) {
+        if !matches!(hole.call, SystemCall::Allocate { .. }) {
+            return pages.writing.clearing.end_of(hole).await;
+        }
+        while self.is_held_up(pages, hole).await {
+            self.host.sleep(ROUND_TIME).await;
+        }
     }
 
     /// The caller needs an instant at which the hole has no page, and readers would bring them faster than it removes them.
@@ -250,7 +289,16 @@ impl Vfs {
         begun: &Option<Rc<Hole>>,
     ) -> Result<Rope> {
         let Some(hole) = pages.writing.clearing.hole_in(asked) else { return Ok(bytes) };
-        if begun.as_ref().is_some_and(|it| Rc::ptr_eq(it, &hole)) {
+        if hole.is_overtaken.get() {
+            // The first fill since the sweep is a read ahead, so the kernel asks again once the caller has passed.
+            if hole.is_answered.get() && hole.would_clear_data(asked.start, &bytes) {
+                self.host
+                    .timeout(PATIENCE, self.until_cleared(pages, &hole))
+                    .await
+                    .or(Err(Error::Interrupted))?;
+            }
+            return Ok(bytes);
+        } else if begun.as_ref().is_some_and(|it| Rc::ptr_eq(it, &hole)) {
             select(self.end_of_round(pages.vnode(), &hole), pin!(pages.writing.clearing.end_of(&hole))).await;
             let is_at_an_end = asked.start < hole.bytes.start || hole.bytes.end < asked.end;
             if !self.is_held_up(pages, &hole).await || is_at_an_end {

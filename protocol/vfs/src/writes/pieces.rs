@@ -1,8 +1,8 @@
-//! Keeping the pieces of an append together.
+//! Keeping the pieces of a write together.
 //!
-//! The kernel splits a cached one after its first page, and a direct one after 256 pages of memory. If the first piece were saved and the token let go, another machine's
-//! append would come before the rest. A pause does not rule that out: it may be given up, and a later piece that waits out a
-//! lapse counts as one. So a save or a recall also waits until the rest has been taken, or the call is known to have ended.
+//! The kernel splits a cached write after its first page, and a direct append after 256 pages of memory. If the first piece were
+//! saved and the token let go, another machine's write would come before the rest.
+//! So a save or a recall also waits until the rest has been taken, or the call is known to have ended.
 //!
 //! The call may itself be waiting for that recall, as when its bytes are in a mapping. So in the end it is **cut short**: its
 //! rest is refused, and it returns the length of the first piece.
@@ -13,13 +13,15 @@ use std::time::Duration;
 use larkfs_base::Instant;
 
 use crate::ids::Fh;
+use crate::kernel::SystemCall;
 use crate::pages::FilePages;
-use crate::reach::STARVATION_TIME_MAX;
+use crate::settling::STARVATION_TIME_MAX;
+use crate::types::Origin;
 use crate::vfs::Vfs;
 
 const LOOK_INTERVAL: Duration = Duration::from_millis(5);
 
-/// A write that has landed at the file's end, and whose call may go on.
+/// A write that has been taken, and whose call may go on.
 #[derive(Clone, Copy)]
 pub(super) struct FirstPiece {
     pub fh: Fh,
@@ -28,13 +30,19 @@ pub(super) struct FirstPiece {
     end: u64,
     /// The kernel's size reaches `end` only when the call ends.
     shows_in_size: bool,
+    /// It is direct, and has a rest that matters only if its call has `RWF_APPEND`.
+    is_in_doubt: bool,
     awaited_since: Option<Instant>,
     is_cut_short: bool,
 }
 
 impl FirstPiece {
-    pub fn new(fh: Fh, thread: u32, end: u64, shows_in_size: bool) -> FirstPiece {
-        FirstPiece { fh, thread, end, shows_in_size, awaited_since: None, is_cut_short: false }
+    pub fn new(fh: Fh, thread: u32, end: u64, shows_in_size: bool, is_in_doubt: bool) -> FirstPiece {
+        FirstPiece { fh, thread, end, shows_in_size, is_in_doubt, awaited_since: None, is_cut_short: false }
+    }
+
+    pub fn is_awaited(&self) -> bool {
+        !self.is_cut_short
     }
 
     pub fn is_cut_before(&self, thread: u32, offset: u64) -> bool {
@@ -55,7 +63,7 @@ impl Vfs {
             let now = self.host.now();
             let waited = now - *piece.awaited_since.get_or_insert(now);
             first.set(Some(piece));
-            let has_ended = self.has_call_ended(&pages, piece).await;
+            let has_ended = self.has_call_ended(&pages, piece).await || self.is_no_append(piece).await;
             if first.get().is_none_or(|it| (it.thread, it.end) != (piece.thread, piece.end)) {
                 continue;
             } else if has_ended {
@@ -94,6 +102,15 @@ impl Vfs {
         {
             pages.writing.pauses.first_piece.set(None);
         }
+    }
+
+    async fn is_no_append(&self, piece: FirstPiece) -> bool {
+        let call =
+            async || self.kernel.system_call(Origin { thread: piece.thread, ..Origin::default() }).await;
+        piece.is_in_doubt
+            && self.host.timeout(LOOK_INTERVAL, call()).await.is_ok_and(|call| {
+                !matches!(call, SystemCall::Write { appends: Some(true), .. } | SystemCall::Unknown { .. })
+            })
     }
 
     async fn has_call_ended(&self, pages: &FilePages, piece: FirstPiece) -> bool {

@@ -1,0 +1,74 @@
+# Who waits for a file's inode lock
+
+## The problem
+With no fault, a shared log with followers made 12 appends in 20 s (N161). One machine's writes waited for as long as others truncated the file (N162).
+`fsetxattr` after `chown` took 250 ms (N164), links held up saves for 10 to 40 s (N154), and appends from mappings waited 14 s and came out short (N155).
+
+The node took the inode's lock from outside for five purposes, and each had timers for when the holder was in turn waiting for the node. A timer that ran out let the work go on undone ([expiring-waits.md](expiring-waits.md)).
+A new test draws up to twelve programs on three machines from sixteen roles (`lab/kernel/tests/kernel/turns.rs`). In five of its first eight seeds, calls waited 4 to 9 s.
+
+## The graph
+From `fs/fuse` of Linux 6.12. The lock is a `down_write`, so nobody who waits for it can be killed.
+
+| Whoever has the lock waits for | In | And that waits for |
+|---|---|---|
+| A request of its own | Every change, `fsync`, `link`, `lseek`, and the `GETATTR` of a permission check | A token, a commit, or other kernels' sizes (*notices*) |
+| A page that is being filled | `fuse_fill_write_pages`, both drops in `fuse_direct_io`, the end of `fuse_do_setattr`, and a `link` that brings a new `mtime` | The Map token |
+| Its buffer, which may be another file's page | `fault_in_iov_iter_readable` | That file's Map token |
+| A write-back | `fuse_fsync`, `fuse_flush`, `fuse_set_nowrite` | A commit, and its notices |
+
+| The node waits for the lock | Because |
+|---|---|
+| In a recall | A write may be half taken, or in the pages with no request yet. A caller may be about to clear pages. |
+| In a notice | A cached write would show its [strays](strays.md) if the size rose. |
+| Before new rights | The last `chmod` may not have taken its answer in. |
+| Round another machine's truncation | A call that goes by too large a size waits for a fill that cannot be answered. |
+
+Tokens wait only for recalls. So every circle runs through a recall that waits for the lock, or for a notice.
+
+## The rules
+1. **A recall waits for the lock only while its node still has Map,** by which the holder can go on, and never for a request that is in hand. Beside direct writers it waits only for the rest of an append.
+2. **Nothing that a recall waits for waits for a notice.** Then a notice may wait for the lock with no limit.
+3. **A keeper stays only for the pauses that were asked for in time** (`vfs/inode_lock.rs`). A later one gets in line behind the programs, unless the keeper is waiting for another machine anyway.
+4. **No lock is needed to know that an answer has been taken in.** The answer bears a stamp in its `atime`, and the node looks for that (`vfs/takers.rs`).
+
+`lab/model/src/waits.rs` has the first three with no timer. No state is stuck, and a call stands in line through two truncations at most. Each of six flaws breaks that.
+
+## What broke the rules
+The timers were deleted first, and each hang was traced. Figures are from the model of Linux.
+
+| The circle or the stall | Cure | By itself |
+|---|---|---|
+| A fill had asked for Map, and did not notice that a writer's token had brought it. This was N161. | It wakes. | No stall of 4 s is left. |
+| Each truncation used the pause of the last (N162). | Rule 3, and a truncation waits for a grant that is on its way. | The slowest of six jobs took 10 s, and now takes 0.3 s. |
+| Two machines appended from mappings of each other's logs (N155). | While a recall waits for a call, other files' pages are *lent* without a token. Every save is announced to each machine that has the file open, and waits until they have gone. | 10 appends in 10 s and a short count, and then about 1,000. |
+| A hole's maker kept the token through its notices. | The token goes, and comes back before the answer. A page in which another machine has meanwhile written into the hole is not filled until the caller has passed it. | Six seeds of eight had hung. |
+| A truncation kept its turn at the manager through its notices. | It gives that up after 30 ms. Before it is answered, it gets Map and the present size. | Not run apart. |
+| A notice also waited for new rights, and those for a write that lacked its token. | It settles only the size. | A stall of 2 s went. |
+| A fill, and a write-back, waited for the notices of their machine's commits. | They wait only for the commit. | One hang in eight seeds each. |
+| A raise waited out the grace for padding, which local truncations kept renewing. | It fails after 250 ms, and is tried with the present size. | A stall of 9 s went. |
+| A writer's turn held up the fill that its own recall depended on. | Readers pass a writer that has waited 400 ms. A truncation that holds up a recall is answered before its notices. | Not run apart. |
+
+**A loss on the way (N180).** A truncation that is sent under a recall stands in no line. The recall could end while one was on its way, which then landed after the next writer's grant, and that writer's bytes were dropped with `EIO`.
+It needed no fault, and showed in three of four seeds on kernels before 6.16. The recall now waits for it.
+
+## Not taken
+| Option | Why not |
+|---|---|
+| Shorter timers | 70 appends in 15 s, and more work undone. |
+| A hole's maker keeps Map through its notices, and lets only readers by. | It needs no care for overtaken holes, and was built. But a cached append elsewhere holds its lock until it has Write. With the next row, 12 of 200 seeds hung and 21 stood still for 10 s. |
+| No limit on any notice, and an append that is in the way fails after 10 s. | Built too. A truncation beside dirty pages still hung through write-backs, and programs got `EINTR` with no fault. |
+| Grow the file first, and punch afterwards | The call would no longer be atomic. |
+| Fill all pages without a token, as the old mount did | Stores to such a page could not be saved, and the keeper's sweeps are allowed for only when a token is granted. |
+
+## What is left
+- **K52.** `fuse_set_nowrite` keeps dirty pages until a truncation is answered, so a recall must wait for that, and the answer for the notices. If a call on another machine then needs the writer's token with its lock in hand, one of them must give way.
+  The notice does, behind the bar, once a call on that machine has waited for this file's token for 3 s without a break. That happened in 11 of 200 mixes, all with such a truncation. Before Linux 6.16, any `O_RDWR` handle may have dirty pages.
+- **A recall does without the lock** if that stays in unknown hands for 250 ms while a write-back or a fill here is stuck. Linux does not say what the holder waits for. A cached write that stands still just then can be seen, and not seen again until it goes on (N177).
+- **A thread that stands still with the lock** now holds up other machines for as long as it does, if its machine has the file open `O_RDWR` (S2).
+
+## Wrong guesses
+- **That N161 was the pause's condition.** The pause was right to expect the call to end. The fill was wrong to go on waiting.
+- **That a recall need never wait beside a direct writer.** A write with `RWF_APPEND` that aims at the true end passes for a plain one, and only the old pause had kept its pieces together. A recall now looks at such a call.
+- **That the guard of a truncation could end before its last wait.** An old kernel then sent a held-back page after the recall had ended, and its stores were dropped.
+- **That whoever looks at the kernel's size may narrow the node's record.** An errand may be about to change it. That is now done only in the settling's turn.

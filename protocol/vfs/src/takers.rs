@@ -1,0 +1,170 @@
+//! Answers that nothing can void, which are those to `SETATTR`, `LINK` and `CREATE`.
+//!
+//! The kernel keeps their attributes whenever their caller, the **taker**, runs again. That would undo any size and rights
+//! that it has been given meanwhile, so it is given none. The inode's lock cannot tell when the wait is over, since its next
+//! holder may be waiting for those very rights, and a `CREATE` never has it. So the answer bears a **stamp** in place of its
+//! `atime`, and has been taken in once the kernel's copy shows that. No program's `stat` does, since the answer has no timeout.
+//!
+//! A taker that is given another size, or by a `link` another `mtime`, goes on to clear and drop pages. So only a truncation's
+//! answer has another size than the kernel's.
+
+use std::pin::pin;
+use std::time::Duration;
+
+use futures::future::select;
+use larkfs_base::Timestamp;
+use larkfs_fs::{Attr, Kind};
+
+use crate::ids::Vnode;
+use crate::pages::{PAGE_BYTES, STUCK_AFTER};
+use crate::settling::PEEK_INTERVAL;
+use crate::types::{AttrReply, EntryReply, Origin};
+use crate::vfs::Vfs;
+use crate::vnodes::rights_of;
+
+/// A caller that may have yet to take its answer in.
+#[derive(Debug, Clone, Copy, PartialEq, Eq)]
+pub(crate) struct Taker {
+    thread: u32,
+    stamp: Timestamp,
+    /// It has this inode's lock until then.
+    lock: Vnode,
+    /// The answer has a lower size than the kernel had.
+    shrinks: bool,
+}
+
+impl Taker {
+    /// For when somebody else has got the lock of `vnode`.
+    pub fn has_left(&self, vnode: Vnode) -> bool {
+        self.lock == vnode
+    }
+}
+
+impl Vfs {
+    pub(crate) fn has_taker(&self, vnode: Vnode) -> bool {
+        self.taker(vnode).is_some()
+    }
+
+    fn taker(&self, vnode: Vnode) -> Option<Taker> {
+        self.vnodes.get(vnode, |known| known.taker)?
+    }
+
+    /// Looks once whether the last such answer has been taken in.
+    pub(crate) async fn look_for_stamp(&self, vnode: Vnode) {
+        let Some(taker) = self.taker(vnode) else { return };
+        let copy = self.kernel.peek(vnode).await;
+        self.vnodes.get(vnode, |known| {
+            if known.taker == Some(taker) && copy.is_none_or(|it| it.atime == taker.stamp) {
+                (known.taker, known.rights) = (None, copy.map(|it| (it.mode, it.uid, it.gid)));
+            }
+        });
+    }
+
+    /// Whether the kernel has taken in the answer to the last truncation here.
+    pub(crate) async fn has_shrunk(&self, vnode: Vnode) -> bool {
+        let is_shrinking = || self.taker(vnode).is_some_and(|it| it.shrinks);
+        if is_shrinking() {
+            self.look_for_stamp(vnode).await;
+        }
+        !is_shrinking()
+    }
+
+    /// Waits until the last such answer has been taken in, for which its taker needs nothing but a core.
+    pub(crate) async fn await_taker(&self, vnode: Vnode) {
+        let Some(taker) = self.taker(vnode) else { return };
+        let seen = async {
+            loop {
+                self.look_for_stamp(vnode).await;
+                if self.taker(vnode) != Some(taker) {
+                    return;
+                }
+                self.host.sleep(PEEK_INTERVAL).await;
+            }
+        };
+        let hurried = async {
+            loop {
+                self.host.sleep(STUCK_AFTER).await;
+                self.kernel.hurry(vec![taker.thread]).await;
+            }
+        };
+        // Linux ignores the answer to a `CREATE` while another call is resizing the file.
+        let passed = async {
+            self.host.sleep(STUCK_AFTER).await;
+            self.pass_lock(taker.lock).await;
+            self.vnodes.get(vnode, |known| known.taker.take_if(|it| *it == taker));
+        };
+        select(pin!(seen), select(Box::pin(hurried), Box::pin(passed))).await;
+    }
+
+    /// `attr` with the size that the kernel has, so that its taker touches no page. It must be imposed at once.
+    pub(crate) async fn with_kernels_size(&self, vnode: Vnode, attr: Attr) -> Attr {
+        loop {
+            self.await_taker(vnode).await;
+            if attr.kind != Kind::File || !self.errands_reach(vnode) {
+                return attr;
+            }
+            let _turn = self.settling.take_turn(vnode).await;
+            let sizes = self.find_size(vnode).await;
+            if sizes.start() == sizes.end() && !self.has_taker(vnode) {
+                let size = *sizes.start();
+                // So that nobody takes that size for this version's.
+                let version = self.vnodes.with(vnode, |known| known.version);
+                let attr = self.with_newest_rights(vnode, attr);
+                return if size == attr.size { attr } else { Attr { size, version, ..attr } };
+            } else if self.kernel.peek(vnode).await.is_none() {
+                return attr;
+            }
+        }
+    }
+
+    /// Completes the answer to a `LINK`, `CREATE` or the like, whose vnode the kernel has already.
+    pub(crate) async fn impose_entry(&self, origin: Origin, entry: EntryReply, lock: Vnode) -> EntryReply {
+        let (vnode, pages) = (entry.vnode, self.pages.of(entry.vnode));
+        let sized = self.with_kernels_size(vnode, entry.attr.attr);
+        let (pause, mut attr) = match pages.filter(|_| lock != vnode) {
+            // A write that is under way would change the size.
+            Some(pages) => (Some(self.pause(&pages, || false).await), sized.await),
+            None => (None, self.while_size_may_rise((lock == vnode).then_some(vnode), sized).await),
+        };
+        if attr.kind == Kind::File && self.errands_reach(vnode) {
+            attr.mtime = self.vnodes.with(vnode, |known| known.mtime).unwrap_or(attr.mtime);
+        }
+        let attr = self.impose(origin, vnode, lock, attr);
+        if pause.is_some() {
+            let vfs = self.shared();
+            self.host.spawn(async move { drop((vfs.await_taker(vnode).await, pause)) });
+        }
+        EntryReply { attr, ..entry }
+    }
+
+    /// Prepares such an answer. Its taker has the lock of the inode `lock`.
+    pub(crate) fn impose(&self, origin: Origin, vnode: Vnode, lock: Vnode, attr: Attr) -> AttrReply {
+        let (mut attr, sizes) = (self.with_newest_rights(vnode, attr), self.kernel_sizes(vnode));
+        let (shrinks, resizes) = (attr.size < *sizes.end(), self.would_resize(vnode, &attr));
+        self.errands.give_up_refreshing_below(vnode, u64::MAX);
+        if let Some(pages) = self.pages.of(vnode).filter(|_| shrinks) {
+            pages.note_removal();
+            pages.truncated_to.set(Some(attr.size).filter(|size| !size.is_multiple_of(PAGE_BYTES)));
+            if pages.truncated_to.get().is_some() && (pages.has_been_read() || self.handles.has_reader(vnode))
+            {
+                self.note_cut(pages, attr.size, self.pass_lock(vnode));
+            }
+        }
+        self.note_shown(vnode, &attr);
+        let taker = Taker { thread: origin.thread, stamp: self.host.wall_clock(), lock, shrinks };
+        let taker = self.errands_reach(vnode).then_some(taker);
+        taker.inspect(|it| attr.atime = it.stamp);
+        let is_old = self.vnodes.with(vnode, |known| {
+            known.resizer = resizes.then_some(origin.thread).or(known.resizer);
+            (known.taker, known.sizes) = (taker, attr.size..=attr.size);
+            // Other callers must not go by new rights before this one has taken them in.
+            known.rights.take_if(|it| *it != rights_of(&attr));
+            std::mem::replace(&mut known.version, attr.version) > attr.version
+        });
+        if is_old {
+            let vfs = self.shared();
+            self.host.spawn(async move { vfs.settle_unasked(vnode).await });
+        }
+        AttrReply { attr, timeout: Duration::ZERO }
+    }
+}
