@@ -49,7 +49,7 @@ every later build, and every disk that one had touched. The older program cannot
 | Show level 7 to everybody until the cluster's level rises | Two builds that mean different things by level 8 would then talk, and raise the level together. |
 | **Show each dialler its own level** | Chosen. Only the answer of a handshake has a fingerprint, and the opening has told the dialler's levels by then. |
 
-A datagram is no answer, so it says level 7 to all [until the level rises](recorded-traffic.md). The data directory has 0b44131a's format until then, and the keeper's memory has its layout for good.
+A datagram is no answer, so it says level 7 to all [until the level rises](recorded-traffic.md). The data directory has 0b44131a's format until then. The keeper's memory has no fingerprint, which that program accepts.
 That last costs a check: after a crash, one unreleased build can now take over the mount of another whose notes differ. `larkfs restart` still refuses that.
 The two fingerprints are constants, since one covers source that the record of a level does not have. The recorded disks have the real one.
 
@@ -61,5 +61,7 @@ Level 6 is no longer spoken, which removed every test of level 7 from the protoc
 | From its trial mount, by `larkfs restart` | 190,647 | 209 | none |
 
 `both-mounts-write` is gone, since the case of N42 does the same. `late_writes.py` became a case of N18 beside the release. Its second form tested the deleted client at level 6.
+
+The keeper's memory first had 0b44131a's fingerprint. The drill to a made-up level 9 then failed with 111 errors: that build no longer knew the fingerprint, so it agreed to a restart and then could not take the mount.
 
 The checker needs no knowledge of the former default mount for this. The drill notes that a stop ends that mount's descriptors, and otherwise it is held to today's rules.

@@ -38,10 +38,9 @@ impl Layout {
         Layout { version: VERSION, fingerprint: level.fingerprints().wire }
     }
 
-    /// What the memory says, so that the release before can take the mount back. Once the level has risen, that one refuses
-    /// the data directory.
+    /// What the memory says. It names no level, so that both the release before and the one after can take the mount.
     pub(super) fn stamped() -> Layout {
-        Layout::at(Level::OLDEST_SPOKEN)
+        Layout { version: VERSION, fingerprint: 0 }
     }
 
     /// Fails unless this build can take over a mount that has this layout.
