@@ -1648,6 +1648,7 @@ One later change is unjudged: N54's script went from `fixed` to a `race` of [N15
 | `accepting_gives_up_no_file_of_a_machine_that_is_off_though_reads_no_longer_wait_for_it` | It demanded K25 itself. As `accepting_gives_up_no_file_of_a_machine_that_has_been_off_for_over_an_hour`, it waits the same 4,500 s, and demands `unavailable` where it did `lost`. | Unjudged |
 | `restore_kills_a_running_program.py linked` | It accepts a refusal, if the file is unchanged and both names are restored once they have been deleted. The program must still live. | Unjudged |
 | `restore_trips_a_quota.py` | It stops waiting for a refusal once the restore has ended, and then also demands status 0 and the old bytes. | Unjudged |
+| `restore_in_place_overwrites_a_save.py told`, `restore_destroys_a_save_that_its_undo_lacks.py`, `roots_restore_hands_a_user_anothers_secret.py` | They act while a restore has its spare name. With no copy to save, that lasts 0.1 s and not 0.5 to 0.8, so `strace` now holds the restore there for 2 s. No assertion has changed. | Unjudged |
 | `recoveries_at_once_get_two_regions.py` | Its case for the deleted mount is gone. It also demands that a local disk shows the same. | Unjudged |
 
 ## The checks of ab550be8

@@ -10,6 +10,7 @@ The old version is saved whole under a spare name before the present one is touc
 
 ## Fix
 A restore in place never used its copy, except to prove that the old version can be read, and to find out which attributes the user may give a new file. It now reads the version through, and tries the attributes on an empty file. The copy is made only if the restore in place fails.
+A file of 150 MiB, cached, on three nodes of a busy host, then took 0.14 to 0.18 s in three runs. It took 0.52 to 0.84 s at `0b44131a`.
 
 A restore by `rename` still needs quota for both versions, as `cp` and `mv` do, and the manual says so. To exempt the spare names would let any user past a quota. A file with no name would narrow that to a moment, and was not built.
 

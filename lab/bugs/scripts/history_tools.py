@@ -10,6 +10,9 @@ from common import judge, run, say
 
 IS_CONTROL = "control" in sys.argv
 MIB = 1 << 20
+# Holds a restore for two seconds before it removes its first spare name. One in place has then read the old version,
+# and changed nothing.
+LINGERING = ["strace", "-D", "-o/dev/null", "-etrace=/unlink", "-einject=/unlink:delay_enter=2s:when=1"]
 
 
 def as_user(user, groups=()):

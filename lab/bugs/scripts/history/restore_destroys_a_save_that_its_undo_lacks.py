@@ -21,7 +21,7 @@ def case(cluster):
 
     IS_CONTROL and save_it()
     restore = subprocess.Popen(
-        ["larkfs", "restore", f"{here}/shot", "--from", "earlier"], stdout=subprocess.PIPE, text=True
+        [*LINGERING, "larkfs", "restore", f"{here}/shot", "--from", "earlier"], stdout=subprocess.PIPE, text=True
     )
     while not is_copying(f"{here}/shot", "cache", 1) and restore.poll() is None:
         pass

@@ -2,7 +2,7 @@
 status 0 the rest must be the old version, also through another machine's mapping. After status 2, the write must be
 named as the cause, and if it overtook the restore, the old version must be beside the file.
 With `pieces`, the file has thousands of extents, so that the write can fall between two steps of the restore.
-With `told`, it is written while the old version is being copied, and the restore must end with status 2
+With `told`, it is written while the old version is being read, and the restore must end with status 2
 and change nothing."""
 
 import contextlib
@@ -15,7 +15,7 @@ import sys
 from pathlib import Path
 
 from common import judge, say
-from history_tools import MIB, give_up, save, shell, take, verdict
+from history_tools import LINGERING, MIB, give_up, save, shell, take, verdict
 
 MEBIBYTES, PIECES, WORK = 150, 8000, b"new work"
 CAPTURED = {"stdout": subprocess.PIPE, "stderr": subprocess.STDOUT, "text": True}
@@ -43,13 +43,14 @@ def case(cluster):
     take(here.parent, "earlier")
     shell("echo > scene", here)
     is_early = "told" in sys.argv
+    words = [*(LINGERING if is_early else []), "larkfs", "restore", here / "scene", "--from", "earlier"]
     offset = 0 if is_early else len(expected) - MIB
     expected[offset : offset + len(WORK)] = WORK
     with (
         open(here / "scene", "r+b", 0) as file,
         open(there / "published", "rb") as other,
         contextlib.nullcontext(map_start(other)) as mapped,
-        subprocess.Popen(["larkfs", "restore", here / "scene", "--from", "earlier"], **CAPTURED) as restore,
+        subprocess.Popen(words, **CAPTURED) as restore,
     ):
         ctypes.string_at(mapped, 1)
         while restore.poll() is None:

@@ -32,7 +32,7 @@ def case(cluster):
         ["mv", "salaries", "notes"] if IS_CONTROL else ["timeout", "60", "python3", "-c", MOVE], **bob
     )
     time.sleep(2)
-    lark("restore", shared, "--from", "earlier")
+    say(run(*LINGERING, "larkfs", "restore", shared, "--from", "earlier", limit=120))
     mover.wait()
     say(run("ls", "-ln", **bob)[1])
     seen = run("cat", "notes", **bob)
