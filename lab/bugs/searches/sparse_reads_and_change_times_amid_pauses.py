@@ -12,17 +12,18 @@ import random
 import signal
 import sys
 import time
+from collections.abc import Callable
 from concurrent.futures import ThreadPoolExecutor
 
-from common import judge, say
+from common import Cluster, judge, say
 
 SEED, SECONDS, SIZE = int(sys.argv[1]), float(sys.argv[2]), 4 << 20
 PUNCH_HOLE = 3
 LIBC = ctypes.CDLL(None, use_errno=True)
-counts = collections.Counter()
+counts: collections.Counter[str] = collections.Counter()
 
 
-def read_sparsely(fd):
+def read_sparsely(fd: int) -> bytearray:
     """As `cp` and `tar` do, it takes an empty run of data for the end."""
     found, at = bytearray(SIZE), 0
     while at < SIZE:
@@ -40,7 +41,7 @@ def read_sparsely(fd):
     return found
 
 
-def sparse(mounts, index, goes_on):
+def sparse(mounts: list[str], index: int, goes_on: Callable[[], bool]) -> str | None:
     draw, name = random.Random(SEED * 10 + index), f"sparse{index}"
     while goes_on():
         fd, expected = os.open(f"{mounts[index]}/{name}", os.O_RDWR | os.O_CREAT | os.O_TRUNC), bytearray(SIZE)
@@ -64,18 +65,28 @@ def sparse(mounts, index, goes_on):
     return None
 
 
-def times(mounts, index, goes_on):
+def link_and_unlink(path: str, name: str) -> None:
+    os.link(path, name)
+    os.unlink(name)
+
+
+def times(mounts: list[str], index: int, goes_on: Callable[[], bool]) -> str | None:
     draw, path, latest = random.Random(SEED * 10 + 5 + index), f"{mounts[index]}/dated", 0
     fd = os.open(path, os.O_RDWR)
-    changes = {
+    changes: dict[str, Callable[[], object]] = {
         "write": lambda: os.pwrite(fd, b"x", index * mmap.PAGESIZE),
         "fsync": lambda: os.fsync(fd),
         "chmod": lambda: os.chmod(path, draw.choice([0o644, 0o664])),
-        "unlink": lambda: (os.link(path, f"{path}{index}"), os.unlink(f"{path}{index}")),
+        "unlink": lambda: link_and_unlink(path, f"{path}{index}"),
         "nothing": lambda: time.sleep(0.02),
     }
     while goes_on():
-        changes[name := draw.choice(list(changes))]()
+        try:
+            changes[name := draw.choice(list(changes))]()
+        except OSError as error:
+            # A file gets no new name while a writer of it is away.
+            assert (name, error.errno) == ("unlink", errno.EIO), error
+            counts["refused links"] += 1
         found = os.stat(path).st_ctime_ns
         if found < latest:
             return f"after {name}, node {index} saw the ctime go back by {(latest - found) / 1e9} s"
@@ -84,20 +95,23 @@ def times(mounts, index, goes_on):
     return None
 
 
-def case(cluster):
+def case(cluster: Cluster) -> bool:
     draw, end = random.Random(SEED), time.monotonic() + SECONDS
     with open(f"{cluster.mounts[0]}/dated", "wb") as file:
         file.write(bytes(3 * mmap.PAGESIZE))
 
-    def goes_on():
+    def goes_on() -> bool:
         return time.monotonic() < end
 
     with ThreadPoolExecutor(6) as pool:
         searches = [pool.submit(it, cluster.mounts, index, goes_on) for it in (sparse, times) for index in range(3)]
         while goes_on():
             paused = draw.sample(list(cluster.processes.values()), draw.choice([1, 2]))
-            [it.send_signal(signal.SIGSTOP) for it in paused], time.sleep(draw.choice([0.3, 1.1, 1.3, 3]))
-            [it.send_signal(signal.SIGCONT) for it in paused], time.sleep(draw.uniform(0.3, 1.5))
+            spans = {signal.SIGSTOP: draw.choice([0.3, 1.1, 1.3, 3]), signal.SIGCONT: draw.uniform(0.3, 1.5)}
+            for number, seconds in spans.items():
+                for process in paused:
+                    process.send_signal(number)
+                time.sleep(seconds)
             counts["pauses"] += 1
     say(dict(counts), [it.exception() or it.result() for it in searches])
     return any(it.result() for it in searches)
