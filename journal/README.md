@@ -78,6 +78,9 @@ Read these first.
 
 ## Full disks
 - [waiting-for-room.md](waiting-for-room.md): A save waits for room by what the nodes report, and not by timers.
+- [accepted-bytes.md](accepted-bytes.md): A node buffers only its share of what is free, and those bytes may use a part of the reserve that no other save can.
+- [history-reserve.md](history-reserve.md): Unpinned history keeps 5% of the disks, whoever fills them, and a deletion on full disks still makes room.
+- [limits-of-room.md](limits-of-room.md): Why K6, K7, B4, K60 and N104 are limits, and what the second reading found.
 - [cleaner.md](cleaner.md): The cleaner copied too much because of its pace and not its choice of victims. It now works harder smoothly as room runs out.
 - [room.md](room.md): The last of a disk's room is only lent, so that garbage can always be collected and repair can finish.
 - [capacity.md](capacity.md): Metadata counts towards a node's capacity, and a manager refuses changes for which a replica has no room.

@@ -1380,6 +1380,16 @@ A model that wrote none of them judged these by reading, as it did those in the 
 - `aimed.py` demanded `EINTR` from a wait of ten seconds, which is N20. It now demands that the call waits. Its `mkdir` therefore no longer meets the pause; `interrupted_changes.py` covers that.
 - `cluster.rs`, `operations/mount_point.rs` and `packaging/test` expected a bare directory after a stop, which is W50. With root they now demand `ENOTCONN`, as for the new mount.
 - `common.py`, `lab/cluster` and `lab/rig` no longer take a cover for a node's mount.
+## Tests that changed when accepted bytes got room
+| Test | Change | Why | Verdict |
+|---|---|---|---|
+| `a_lock_that_nobody_else_has_taken_outlasts_its_lease` | The write during the cut carries on from the last. Both files still have unsaved writes throughout it. | A write that goes back now waits for the locked file. | Unjudged |
+| `a_machine_can_read_its_own_unsaved_appends_on_a_full_cluster`, `no_read_on_a_full_cluster_shows_an_append_at_a_place_that_it_does_not_get`, `seeking_data_works_on_a_full_cluster_behind_unsaved_writes`, `a_live_program_loses_nothing_with_one_that_has_closed_the_file_on_a_full_cluster` | The node is given a false figure for the free room before it writes. The assertions are the same. | They need accepted writes without room, and `write` now refuses those. | Unjudged |
+| `thousands_of_files_are_all_held_back_while_their_writer_is_away_and_all_saved_when_it_returns` | Disks of 2 GiB for 1 GiB. | It fills the whole buffer while it is cut off, and its share was 121 MiB of 128. | Unjudged |
+| `a_repair_ends_after_a_retirement_and_the_loss_of_the_council` | It may fail only if status says `full`. | Stricter, for K38. | Unjudged |
+| The simulator's `fill_percent` | History within its reserve counts as used. | Saves may now be refused beside it. | Unjudged |
+| `making_room.rs`, and the last two of `journals.rs` | Carried over from the deleted client. Writes without room are stores to a mapping. | | Unjudged |
+
 ## Tests that changed with the fixes of N21, W19, L51 and L12
 Judged in the same way. The first is as strict. The second is narrower, and was accepted only if W19 keeps a row for the copiers that it leaves out.
 - `cut_corrupts_an_unsynced_sqlite_database.py` let a job that had kept its lock run all of its 40 transactions, and gave it 60 s. Each takes 1.3 s, on 0.2.0 too, so three runs of three were not set up.

@@ -7,5 +7,8 @@ A repair waited for ever while status said `degraded`, not `full`: 1 run in 100.
 
 The evidence: `and_after_a_retirement_and_the_loss_of_the_council`; `bugs/L34*`.
 
-## State
-Open. No fix has been tried since, and `make test` has no test that is marked for it.
+## Cause
+Status said `full` only if the live data exceeded the users' room in all. But a stripe needs three disks, so a repair can wait for ever beside two that have room. That is [B4](B4-repair-never-ended.md).
+
+## Fix
+A node reports when a repair that lacks room has restored nothing for a minute, and status then says `full`. Test: `status_says_full_once_a_repair_has_got_no_room_for_a_minute`.

@@ -9,4 +9,6 @@ To keep the room for the emptier would not help a larger version, and to put the
 
 **One cause was larkfs's own.** A node that had just been refused room refused the new version at once, although the truncation had made room for it. That is [B20](B20-enospc-straight-after-a-delete.md), and is fixed.
 
-**Tests.** In the client's `making_room.rs`, `a_save_in_place_gets_the_room_of_the_old_version` fails without that fix. `so_it_does_if_another_node_wants_that_room_too` shows what is left, and is expected to fail.
+**Tests.** In `making_room.rs`, `a_save_in_place_gets_the_room_of_the_old_version` fails without that fix. `so_it_does_if_another_node_wants_that_room_too` shows what is left, and is expected to fail.
+
+It is now [a stated limit](../limits-of-room.md), which the history narrows.

@@ -34,10 +34,14 @@ Its other deletes work. And the writes of a file that it has closed stay for as 
 **Tests.** The last two of the client's `journals.rs`. No real SQLite was run on a full cluster for this.
 
 ## The new mount
-`fs/writer/journals.rs` has nearly the same two rules. Its buffers know users and not processes, so it orders all of one user's writes.
-For the same reason a removal does not fail there if the locked file has no room. So on a full cluster it can still take a journal too early.
-**Tried, and failed.** A write that goes back does not wait there. `a_lock_that_nobody_else_has_taken_outlasts_its_lease` demands that a node which is cut off takes it, and that test hung.
-To wait only until the lease lapses hung too, since the write token has gone by then. `so_it_is_if_its_header_is_overwritten` is expected to fail.
+`fs/writer/journals.rs` has the same rules. Its buffers know users and not processes, so it orders all of one user's writes.
+
+**A write that goes back** did not wait there at first, so `journal_mode=PERSIST` was open. `a_lock_that_nobody_else_has_taken_outlasts_its_lease` had a node that is cut off take such a write, and hung. To wait only until the lease lapses hung too.
+It now waits, and fails if the locked file has no room. That test's write now carries on from the last. To accept the write and hold back only its commit was considered, but a lost lock would then have to drop one file's writes for another's, and a full cluster could not be reported.
+
+**WAL mode.** A checkpoint holds only a shared lock on the database, and the log is then begun again. So any lock on SQLite's bytes now counts. Test: `a_write_ahead_log_is_reused_only_once_its_checkpoint_is_saved`.
+
+**A full cluster.** [Accepted bytes now have room](../accepted-bytes.md). For those that have none all the same, the two rules above were carried over, with their tests.
 
 ## What is left
-`PERSIST`, on the new mount. A full cluster there (see N89), and by reading for a checkpoint in WAL mode, which takes no such lock. And on both, a lock on a third file, such as `flock` takes for a script, orders nothing.
+A lock on a third file, such as `flock` takes for a script, orders nothing. No real SQLite was run on a full cluster.

@@ -18,8 +18,11 @@ pub(crate) fn fill_percent(studio: &Studio) -> u64 {
     let reports: Vec<_> = up.clone().map(|view| view.report()).collect();
     let all: Space =
         up.map(|view| view.report().space.counted_for(newest.members[&view.me()].standing)).sum();
-    // Scheduled history is no more an excuse than garbage is.
-    let garbage_bytes: u64 = reports.iter().map(|it| it.garbage.bytes + it.history.scheduled_bytes).sum();
+    // Scheduled history beyond its reserve is no more an excuse than garbage is.
+    let scheduled_bytes: u64 = reports.iter().map(|it| it.history.scheduled_bytes).sum();
+    let reserve_bytes = all.usable_bytes / 100 * u64::from(newest.catalog.reserve_percent());
+    let garbage_bytes = reports.iter().map(|it| it.garbage.bytes).sum::<u64>()
+        + scheduled_bytes.saturating_sub(reserve_bytes);
     let is_filled = |station: &&Station| station.filled_until.is_some_and(|until| studio.world.now() < until);
     let filled = studio.stations.iter().filter(is_filled).count();
     let absent = (studio.stations.len() - studio.scenario.latecomers).saturating_sub(reports.len());

@@ -97,6 +97,7 @@ pub fn run(scenario: &Scenario) -> Verdict {
             report.fail(Promise::Progress, format!("the healthy node {index} took itself for sick"));
         }
         check_stalls(&history, &studio, &mut report);
+        count_waits(&history, &mut studio, victim);
     }
     studio.count("calls", history.events.len() as u64);
     studio
@@ -497,6 +498,17 @@ pub(crate) fn audit(studio: &mut Studio, save: bool) -> Result<(), String> {
     };
     let with = if save { "after healing" } else { "with two nodes down" };
     studio.tick_until(STAGE_LIMIT, is_over).then_some(()).ok_or(format!("the audit {with} never ended"))
+}
+
+/// A seed that fails or passes says little of whether a change has made the waits for room better or worse.
+fn count_waits(history: &History, studio: &mut Studio, victim: Option<usize>) {
+    let spared = history.events.iter().filter(|it| Some(it.node) != victim && it.reply.is_some());
+    let (refused, others): (Vec<_>, Vec<_>) = spared.partition(|it| it.found_no_room());
+    studio.count("spared_calls_refused_room", refused.len() as u64);
+    for (name, seconds) in [("spared_calls_over_3s", 3), ("spared_calls_over_4s", 4)] {
+        let is_long = |it: &&&Event| it.is_hurried() && it.ended - it.began > seconds * 1_000_000_000;
+        studio.count(name, others.iter().filter(is_long).count() as u64);
+    }
 }
 
 /// The last stage's blackout is a second fault. After it, a call's time counts from the end of the wait for the missing.

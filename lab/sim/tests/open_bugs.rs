@@ -27,7 +27,7 @@ const STALLED: &[&str] = &["one fault stalled another node for over 5s"];
 
 /// Metadata fills all disks but two, or all of them, so that no stripe fits anywhere. About one such seed in a hundred shows
 /// it. All but the last showed causes that are cured, and `capacity.rs` in `protocol/node` has a test for each.
-#[larkfs_bugs::race(B4, "never became healthy")]
+#[larkfs_bugs::limit(B4, "never became healthy")]
 #[test]
 fn a_repair_ends_while_shards_have_no_room() {
     let heavy = |seed| Scenario { heavy: true, ..Scenario::draw(seed) };
@@ -35,8 +35,8 @@ fn a_repair_ends_while_shards_have_no_room() {
     hold_every_promise(NEVER_HEALTHY, seeds.map(heavy));
 }
 
-/// Two nodes go on making room to rebuild in. Its cause has not been traced.
-#[larkfs_bugs::race(B4, "never became healthy")]
+/// K38. If two nodes find no room to rebuild in, status must say so.
+#[larkfs_bugs::limit(B4, "never became healthy: Some((Full")]
 #[test]
 fn a_repair_ends_after_a_retirement_and_the_loss_of_the_council() {
     let scenario = Scenario::draw(772075).with_retirement().with_disaster();

@@ -50,6 +50,7 @@ pub struct Health {
 pub struct Progress {
     fragments_missing: u64,
     nodes_without_room: Vec<NodeId>,
+    is_any_repair_stuck: bool,
     /// Those that are up and have slots, but whose stores do not answer yet.
     nodes_opening: Vec<NodeId>,
     /// Those that are up, but have a replica that has not caught up.
@@ -95,6 +96,7 @@ impl Progress {
         let mut progress = Progress {
             fragments_missing: 0,
             nodes_without_room: Vec::new(),
+            is_any_repair_stuck: false,
             nodes_opening: Vec::new(),
             nodes_lagging: BTreeSet::new(),
             bad_paths: BTreeSet::new(),
@@ -129,6 +131,7 @@ impl Progress {
             progress.bad_paths.extend(far_end.map(|peer| (peer.min(*node), peer.max(*node))));
             progress.spoilt_shards.extend(report.spoilt_shard);
             progress.nodes_without_room.extend(report.repair_lacks_room.then_some(node));
+            progress.is_any_repair_stuck |= report.is_repair_stuck;
             progress.shards_without_room =
                 progress.shards_without_room.saturating_add(report.shards_without_room);
             let counted = report.space.counted_for(map.members[node].standing);
@@ -233,7 +236,7 @@ impl Health {
         }
         if !progress.nodes_without_room.is_empty() {
             let nodes = names(map, &progress.nodes_without_room);
-            match progress.live_bytes < progress.usable_bytes {
+            match progress.live_bytes < progress.usable_bytes && !progress.is_any_repair_stuck {
                 true => health.raise(Verdict::Degraded, format!("room is being made to rebuild in: {nodes}")),
                 false => health.raise(
                     Verdict::Full,

@@ -199,6 +199,9 @@ impl Node {
                     false => self.ask(ino.shard(), snapshot, Question::HasLosses, false).await?,
                 }
             }
+            Request::Order(Order::Reserve(_)) if !view.map().allows(larkfs_base::Level(8)) => {
+                return Err(Error::NotUpgraded);
+            }
             Request::Order(mut order) => {
                 if let Order::Take { tag, .. } = &mut order {
                     *tag = view.host().random(|random| random.random());

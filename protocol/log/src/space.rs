@@ -4,6 +4,9 @@
 //! coming.** That is how writers are slowed to the cleaner's pace. Otherwise it fails, as soon as those reports are newer
 //! than any delete that came before it. It may borrow from the reserve only while the live data fits without that,
 //! or to replace what has been deleted since a refusal.
+//!
+//! **Bytes that `write` has accepted have room.** A node accepts no more than its share of what is free. If others take that
+//! room first, those bytes borrow at once, and from a part of the reserve that no other save can reach.
 
 use std::cell::Cell;
 use std::time::Duration;
@@ -12,7 +15,7 @@ use larkfs_base::{Instant, SEGMENT_BYTES_MAX, lease_times};
 use larkfs_map::{Slot, Standing};
 
 use crate::place::Unplaced;
-use crate::{Log, SaveError, disk_bytes_for, full_width};
+use crate::{Claim, Log, SaveError, disk_bytes_for, full_width};
 
 /// How often a save that waits for room looks again, at least.
 pub(crate) const ROOM_POLL: Duration = Duration::from_millis(100);
@@ -21,6 +24,8 @@ const PATIENCE_FOR_WIDTH: Duration = Duration::from_millis(400);
 const PATIENCE_FOR_PARITY: Duration = Duration::from_millis(1500);
 /// Within this time, the room of a file that has just been deleted shows in the reports.
 const DELETE_NEWS_TIME: Duration = Duration::from_millis(2200);
+/// It outlasts a failover, and the moves that follow when a node is given up.
+const COUNT_LIFETIME: Duration = Duration::from_secs(15);
 /// For room that is reported to be coming, and does not.
 const WAIT_MAX: Duration = Duration::from_secs(40);
 /// Of the capacity. Less is spread so thinly that it comes back at a trickle.
@@ -31,12 +36,14 @@ const NEARLY_FULL_FREE_PERCENT: u64 = 8;
 /// Other nodes are saving too, and the figure for the free space is a little old.
 const MARGIN_PERCENT: u64 = 2;
 const MARGIN_BYTES_MAX: u64 = 16 << 30;
+/// A node accepts only this part of an even share of what is free, since faster ones go on writing while it saves.
+const SHARE_DIVISOR: u64 = 4;
 /// By then a save that waits for the cleaner is as urgent as it gets. It is short because a program's save may
 /// wait for several segments in a row, and for a failover in between.
 const SENIORITY_TIME: Duration = Duration::from_millis(600);
 /// A file that has not had to wait for this long starts again as a newcomer. It outlasts a failover.
 const SENIORITY_MEMORY: Duration = Duration::from_secs(3);
-/// Any more, and those that have waited would all rush at the same room and be refused.
+/// Any more, and those that have waited would all rush at the same room and be refused. The rest is for accepted bytes.
 const URGENCY_MAX: f64 = 0.9;
 /// After this long with no save to test it, the cluster is no longer taken to be full.
 const VERDICT_LIFETIME: Duration = Duration::from_secs(1);
@@ -80,6 +87,8 @@ pub(crate) struct Wait {
     /// How long it, and the saves of its file before it, have waited.
     seniority: Duration,
     may_borrow: bool,
+    /// Its bytes were accepted, and the room that was expected for them has gone.
+    is_owed_room: bool,
     /// Whether to do without the members that are full, at the price of a narrower stripe.
     pub may_narrow: bool,
     /// Whether to do without any number of them.
@@ -101,18 +110,26 @@ impl Wait {
     /// though there is no queue. That holds only if they may go further by more than a fragment.
     pub fn urgency(self) -> f64 {
         let urgency = self.seniority.div_duration_f64(SENIORITY_TIME).min(1.0) * URGENCY_MAX;
-        if self.may_borrow { urgency } else { 0.0 }
+        match (self.is_owed_room, self.may_borrow) {
+            (true, _) => 1.0,
+            (false, true) => urgency,
+            (false, false) => 0.0,
+        }
     }
 }
 
 impl Log {
     /// After a cold start, some disks or all have yet to report. They are taken to be like the rest, or else empty.
     pub fn space(&self) -> UserSpace {
+        self.space_with(self.free_disk_bytes())
+    }
+
+    fn space_with(&self, free_disk_bytes: u64) -> UserSpace {
         let (map, heard) = (self.0.view.map(), self.0.view.cluster_space());
         let configured_bytes = self.configured_bytes();
         let [total, free] = match heard.configured_bytes {
             0 => [configured_bytes; 2],
-            part => [heard.fillable_bytes(), self.free_disk_bytes()]
+            part => [heard.fillable_bytes(), free_disk_bytes]
                 .map(|bytes| bytes as f64 * (configured_bytes / part as f64).max(1.0)),
         };
         let data_share =
@@ -136,11 +153,23 @@ impl Log {
         self.0.delete_shows_at.get()
     }
 
-    /// Whether saves of so many bytes are likely to succeed. Nothing is set aside for them, so that is no promise.
+    /// Whether this node may have so many unsaved bytes that `write` has accepted. Every other node may have as many.
     pub fn expects_room_for(&self, bytes: usize) -> bool {
-        let UserSpace { total_bytes, free_bytes } = self.space();
+        let UserSpace { total_bytes, free_bytes } =
+            self.space_with(self.free_disk_bytes().min(self.glimpsed_free_bytes()));
         let margin_bytes = (total_bytes / 100 * MARGIN_PERCENT).min(MARGIN_BYTES_MAX);
-        self.0.failed_for_room.get().is_none() && free_bytes > margin_bytes + bytes as u64
+        let map = self.0.view.map();
+        let writers = map.members.keys().filter(|&&node| map.holds_lease(node)).count().max(1);
+        self.0.failed_for_room.get().is_none()
+            && free_bytes > margin_bytes + bytes as u64 * writers as u64 * SHARE_DIVISOR
+    }
+
+    /// The most that can be free if all disks are like those that have just answered this node.
+    fn glimpsed_free_bytes(&self) -> u64 {
+        let (view, disks) = (&self.0.view, self.0.view.cluster_space());
+        let Some(fill) = self.0.glimpse.fill(view.host().now()) else { return u64::MAX };
+        let coming_bytes = view.cluster_reclaimable_bytes().saturating_add(disks.leaving_bytes);
+        ((1.0 - fill) * disks.fillable_bytes() as f64 + coming_bytes as f64) as u64
     }
 
     /// Whether live data leaves so little room on the nodes that are up that they should not take over the share
@@ -170,25 +199,37 @@ impl Log {
 
     /// Waits for room on behalf of a save that cannot begin yet. It ends only if that save would be refused.
     pub async fn until_refused(&self, bytes: usize, of_file: &Seniority) -> SaveError {
-        let host = self.0.view.host();
         loop {
-            host.sleep(ROOM_POLL).await;
-            let so_far = of_file.take_wait(host.now());
-            let wait = match self.place(bytes, None, so_far, &[]) {
-                Err(Unplaced::Full) => self.wait_for_room(bytes, so_far, of_file).map(Some),
-                _ => Ok(so_far),
-            };
-            match wait {
-                Ok(wait) => of_file.begun.set(wait),
-                Err(error) => return error,
+            self.0.view.host().sleep(ROOM_POLL).await;
+            if let Err(error) = self.look_for_room(bytes, of_file) {
+                return error;
             }
         }
+    }
+
+    /// Waits as a save of so many bytes would, until that would begin.
+    pub async fn await_room(&self, bytes: usize, of_file: &Seniority) -> Result<(), SaveError> {
+        while !self.look_for_room(bytes, of_file)? {
+            self.0.view.host().sleep(ROOM_POLL).await;
+        }
+        self.0.failed_for_room.set(None);
+        Ok(())
+    }
+
+    /// Returns whether no lack of room would hold the save up.
+    fn look_for_room(&self, bytes: usize, of_file: &Seniority) -> Result<bool, SaveError> {
+        let so_far = of_file.take_wait(self.0.view.host().now());
+        let is_full = matches!(self.place(bytes, None, so_far, &[]), Err(Unplaced::Full));
+        let wait = is_full.then(|| self.wait_for_room(bytes, Claim::Fresh, so_far, of_file)).transpose()?;
+        of_file.begun.set(wait.or(so_far));
+        Ok(!is_full)
     }
 
     /// For a save that has found no room, perhaps not for the first time. Fails unless it should wait for some.
     pub(crate) fn wait_for_room(
         &self,
         bytes: usize,
+        claim: Claim<'_>,
         so_far: Option<Wait>,
         of_file: &Seniority,
     ) -> Result<Wait, SaveError> {
@@ -207,7 +248,9 @@ impl Log {
         // Room that the cleaner has just won is in nobody's report until the next renewal.
         let are_reports_current = waited >= DELETE_NEWS_TIME
             && wait.hoped_at.is_none_or(|at| now - at >= lease_times::RENEWAL_OVERDUE);
-        if !is_room_coming && (are_reports_current || self.is_full() && !is_cut_off)
+        let is_accepted = matches!(claim, Claim::Accepted);
+        let is_known_full = self.is_full() && !is_cut_off && !is_accepted;
+        if !is_room_coming && (are_reports_current || is_known_full)
             || waited >= WAIT_MAX
             || larkfs_base::planted("saves-do-not-wait-for-the-cleaner")
         {
@@ -221,11 +264,12 @@ impl Log {
         let disks = self.0.view.cluster_space();
         let is_last_chance = !is_room_coming && waited >= PATIENCE_FOR_PARITY;
         let may_narrow = wait.is_long() && self.has_room_within(disks.usable_bytes)
-            || is_last_chance && self.have_unequal_disks_room();
+            || is_last_chance && (is_accepted || self.have_unequal_disks_room());
         // Unequal disks are filled by nothing but narrow stripes.
         let may_mirror = may_narrow && (disks.stranded_bytes > 0 || now - wait.began >= PATIENCE_FOR_PARITY);
         let may_borrow = self.does_live_data_fit(bytes) || self.has_room_been_made_for(bytes);
-        Ok(Wait { may_borrow, may_narrow, may_mirror, ..wait })
+        let is_owed_room = is_accepted && (waited >= PATIENCE_FOR_PARITY || !self.expects_room_for(0));
+        Ok(Wait { may_borrow, is_owed_room, may_narrow, may_mirror, ..wait })
     }
 
     /// Whether this node's figures are old, or the room that they show may be on nodes that only it cannot reach.
@@ -248,12 +292,21 @@ impl Log {
         let is_unsettled =
             |slot: &Slot| slot.previous.is_some() || !slot.is_vacant() && !map.is_up(slot.node);
         // What a restore holds comes free when that ends.
-        !view.is_all_garbage_counted()
+        self.may_garbage_be_hidden()
+            || view.surplus_history_bytes() >= bytes as u64
             || !map.catalog.head.held.is_empty()
             || coming_bytes > needed_bytes.saturating_sub(disks.fillable_bytes()).max(least_bytes)
             || self.has_room_within(disks.fillable_bytes())
                 && (disks.unswept_bytes > 0
                     || map.groups.iter().flat_map(|group| &group.slots).any(is_unsettled))
+    }
+
+    /// Shards fail over and move for seconds after any fault, and meanwhile the last whole count stands. That will do, unless
+    /// it is old.
+    fn may_garbage_be_hidden(&self) -> bool {
+        let (view, now) = (&self.0.view, self.0.view.host().now());
+        let will_do = |at: Instant| now - at < COUNT_LIFETIME;
+        !view.is_all_garbage_counted() && !view.garbage_counted_at().is_some_and(will_do)
     }
 
     /// Under steady churn, as much as has lately come free has been deleted already, and is only waiting to be reaped.

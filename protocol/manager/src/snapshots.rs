@@ -134,7 +134,7 @@ impl Manager {
             let width = full_width(&self.view.map()).max(1) as u64;
             let [scheduled_bytes, pinned_bytes] = [held.scheduled_bytes, held.pinned_bytes]
                 .map(|it| it * (width + PARITY_FRAGMENTS as u64) / width);
-            let space = HistorySpace { scheduled_bytes, pinned_bytes, shards_trimming: 0 };
+            let space = HistorySpace { scheduled_bytes, pinned_bytes, ..HistorySpace::default() };
             replace(std::mem::replace(&mut *reported, space), space);
             changed.await;
             self.host().sleep(REPORT_PAUSE).await;

@@ -43,6 +43,9 @@ pub struct Report {
     /// Set if what it has set aside has commits that their shards have forgotten.
     #[serde(with = "Since::<8>")]
     pub keeps_other_history: bool,
+    /// Set once a repair that lacks room has restored nothing for a minute.
+    #[serde(with = "Since::<8>")]
+    pub is_repair_stuck: bool,
 }
 
 /// How far a store's writes have got, by the numbers of its batches. A store that opens with fewer batches than it

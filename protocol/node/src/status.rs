@@ -45,7 +45,7 @@ pub struct Status {
 pub struct HistoryStatus {
     pub snapshots: usize,
     pub oldest_age_seconds: Option<u64>,
-    /// The part of what is used that only snapshots hold, and no pinned one. `df` counts it as free.
+    /// The part of what is used that only snapshots hold, and no pinned one. `df` counts what exceeds its reserve as free.
     pub scheduled_bytes: u64,
     pub pinned_bytes: u64,
     /// Set while the history is shorter than its schedule: how long ago crowded disks last cost it a snapshot.

@@ -2,9 +2,9 @@
 //!
 //! A slot is audited when it is given to this node, and the council is then told that it is filled. All are
 //! audited whenever the node returns, because writers stop telling a node that is down or quarantined what it
-//! has missed; when it is told of more than it can remember; and now and then regardless. A group that is founded
-//! under this node's eyes has missed nothing. Audits that fill no slot take turns, or a cluster that starts
-//! would open every connection at once.
+//! has missed; when it is told of more than it can remember; and now and then regardless. A slot that is made
+//! under this node's eyes, in a new group or a wider one, has missed nothing. Audits that fill no slot take turns,
+//! or a cluster that starts would open every connection at once.
 //!
 //! A vacant slot is audited by one of its group's nodes, as if by an heir that has no room.
 
@@ -72,7 +72,7 @@ impl Repair {
                     // A slot that has just been filled keeps its keeper.
                     let goes_on =
                         |&(was, _): &(Option<u64>, Task)| filling_under.is_none_or(|it| was == Some(it));
-                    let is_whole = was_watching && filling_under.is_none() && group.version == 1;
+                    let is_whole = was_watching && filling_under.is_none() && !group.slots[slot].is_vacant();
                     let keeper = old.remove(&(id, slot)).filter(goes_on).map(|(_, keeper)| keeper);
                     let keeper =
                         keeper.unwrap_or_else(|| host.spawn_scoped(self.clone().keep(id, slot, is_whole)));

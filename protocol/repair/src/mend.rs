@@ -81,6 +81,7 @@ impl Repair {
         };
         let is_restored = store.restore(blocks).await.is_ok();
         if is_restored {
+            self.0.shortage.note_restored(host.now());
             tracing::debug!(segment = %fragment.segment.id, fragment.index, "restored a fragment");
             host.meters().add("repair_fragments_restored", 1);
             host.meters().add("repair_restored_bytes", fragment.bytes() as u64);

@@ -7,7 +7,7 @@ use std::cell::{Cell, OnceCell};
 use std::time::Duration;
 
 use futures::channel::{mpsc, oneshot};
-use larkfs_base::Instant;
+use larkfs_base::{Instant, Level};
 use larkfs_host::{Class, Task};
 use larkfs_stripe::Fragment;
 
@@ -19,6 +19,9 @@ const REAPING_TIME: Duration = Duration::from_millis(300);
 const SHORTAGE_MEMORY: Duration = Duration::from_secs(5);
 /// By then the cleaner has had its chance.
 pub const LASTING_SHORTAGE_TIME: Duration = Duration::from_secs(10);
+
+/// If nothing has been restored for so long, the room that other disks seem to have is of no use.
+const STUCK_AFTER: Duration = Duration::from_secs(60);
 
 /// Asks for room for a fragment, or that it be made needless. The answer is whether to look again.
 pub struct Plea {
@@ -35,9 +38,18 @@ pub struct Shortage {
     /// Ends the shortage, unless it is replaced first.
     expiry: Cell<Option<Task>>,
     since: Cell<Option<Instant>>,
+    restored_at: Cell<Instant>,
 }
 
 impl Shortage {
+    pub(crate) fn note_restored(&self, now: Instant) {
+        self.restored_at.set(now);
+    }
+
+    fn is_stuck(&self, now: Instant) -> bool {
+        self.since.get().is_some_and(|since| now - since.max(self.restored_at.get()) >= STUCK_AFTER)
+    }
+
     pub(crate) fn has_lasted(&self, now: Instant) -> bool {
         self.since.get().is_some_and(|since| now - since >= LASTING_SHORTAGE_TIME)
     }
@@ -79,10 +91,11 @@ impl Repair {
         let (repair, view) = (self.clone(), self.0.view.clone());
         self.0.shortage.since.update(|since| since.or(Some(view.host().now())));
         tracing::debug!(segment = %fragment.segment.id, space = ?self.0.store.space(), "no room to restore");
-        view.update_report(|report| report.repair_lacks_room = true);
+        let is_stuck = self.0.shortage.is_stuck(view.host().now()) && view.map().allows(Level(8));
+        view.update_report(|report| (report.repair_lacks_room, report.is_repair_stuck) = (true, is_stuck));
         self.0.shortage.expiry.set(Some(self.0.view.host().spawn_scoped(async move {
             view.host().sleep(SHORTAGE_MEMORY).await;
-            view.update_report(|report| report.repair_lacks_room = false);
+            view.update_report(|report| (report.repair_lacks_room, report.is_repair_stuck) = (false, false));
             repair.0.shortage.since.set(None);
         })));
     }

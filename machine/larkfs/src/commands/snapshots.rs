@@ -37,6 +37,9 @@ pub enum Command {
     /// One is taken at the shortest interval. `off` takes no more, and keeps those that there are.
     #[command(override_usage = "larkfs snapshot schedule [--json] [COUNTxINTERVAL...|off|default] [MOUNT]")]
     Schedule(Words),
+    /// Show or set the share of the disks that unpinned history keeps, whoever fills them.
+    #[command(override_usage = "larkfs snapshot reserve [--json] [PERCENT|default] [MOUNT]")]
+    Reserve(Words),
 }
 
 /// The mount comes last, and may be left out, so only its spelling tells it from the other arguments.
@@ -93,6 +96,7 @@ impl Command {
             Command::Pin(words) => pin(words.split()?).await,
             Command::Drop { all, words } => drop(words.split()?, all).await,
             Command::Schedule(words) => schedule(words.split()?).await,
+            Command::Reserve(words) => reserve(words.split()?).await,
         }
     }
 }
@@ -168,6 +172,25 @@ async fn schedule((words, via): (Vec<String>, Via)) -> Result<()> {
         [] => "off".into(),
         _ => Vec::from_iter(tiers.iter().map(show_tier)).join(" "),
     })
+}
+
+async fn reserve((words, via): (Vec<String>, Via)) -> Result<()> {
+    let percent = |word: &str| {
+        let most = Catalog::RESERVE_PERCENT_MAX;
+        let percent = word.strip_suffix('%').unwrap_or(word).parse().ok().filter(|&it| it <= most);
+        percent.with_context(|| format!("{word:?} is no reserve: expected 0% to {most}%, or default"))
+    };
+    let order = match &words[..] {
+        [] => None,
+        [word] if word == "default" => Some(Order::Reserve(None)),
+        [word] => Some(Order::Reserve(Some(percent(word)?))),
+        [_, second, ..] => bail!("{second:?} is not a larkfs mount, and there is only one reserve"),
+    };
+    let history = via.history()?;
+    if let Some(order) = order {
+        history.order(order).await?;
+    }
+    via.print(&history.catalog().await?.reserve_percent(), |percent| format!("{percent}%"))
 }
 
 fn parse_tier(word: &str) -> Result<Tier> {

@@ -104,9 +104,7 @@ fn describe_history(history: &HistoryStatus) -> Vec<String> {
     let mut lines = vec![format!("history  {count}{}", oldest.unwrap_or_default())];
     if history.scheduled_bytes + history.pinned_bytes > 0 {
         let [scheduled, pinned] = [history.scheduled_bytes, history.pinned_bytes].map(units::size);
-        lines.push(format!(
-            "         {pinned} is kept for pinned ones, and {scheduled} more until the room is needed"
-        ));
+        lines.push(format!("         {pinned} is kept for pinned ones, and {scheduled} more for the rest"));
     }
     let shortened = history.shortened_seconds_ago.map(units::span);
     lines.extend(shortened.map(|ago| {

@@ -178,6 +178,7 @@ fn bad_requests_about_history_get_clear_errors() {
             ("larkfs snapshot drop .", "name a snapshot"),
             ("larkfs snapshot schedule hourly .", "expected some such as 60x1m"),
             ("larkfs snapshot schedule 9999x1m .", "at most 500"),
+            ("larkfs snapshot reserve 51% .", "expected 0% to 50%"),
             ("larkfs changes b a .", "name the earlier one first"),
             ("larkfs restore never", "no snapshot has"),
             ("larkfs restore --from a frames/1", "snapshot a does not have"),
@@ -191,6 +192,7 @@ fn bad_requests_about_history_get_clear_errors() {
             assert!(printed.contains(error), "{command}: {printed}");
         }
         assert_eq!(shell(here, "larkfs snapshot schedule 3x2h,10x90s ."), "10x90s 3x2h\n");
+        assert_eq!(shell(here, "larkfs snapshot reserve .; larkfs snapshot reserve 12 ."), "5%\n12%\n");
     });
 }
 

@@ -84,6 +84,12 @@ impl Chair {
                 let schedule = tiers.map(schedule::checked).transpose()?;
                 draft.edit(Edit::Catalog(CatalogHead { schedule, crowded_at: None, ..catalog.head.clone() }));
             }
+            Order::Reserve(Some(percent)) if percent > Catalog::RESERVE_PERCENT_MAX => {
+                return Err(format!("the reserve may be at most {}%", Catalog::RESERVE_PERCENT_MAX));
+            }
+            Order::Reserve(reserve_percent) => {
+                draft.edit(Edit::Catalog(CatalogHead { reserve_percent, ..catalog.head.clone() }));
+            }
             Order::Quota(dir, Some(_)) if quotas.len() >= QUOTAS_MAX && !quotas.contains_key(&dir) => {
                 return Err(format!("{QUOTAS_MAX} directories have quotas, which is the limit"));
             }

@@ -5,6 +5,7 @@ use std::time::Duration;
 
 use larkfs_base::{Bytes, Ino, MIB};
 use larkfs_fs::{Access, Client, Handle, Kind, Lock, LockFamily, LockOwner, NewInode, Place, Result};
+use larkfs_map::Role;
 use larkfs_node::{Config, Entry, Node, Settings, Verdict};
 use larkfs_world::{Computer, World};
 
@@ -34,12 +35,25 @@ pub fn cluster_with_caches(
     capacity_bytes: u64,
     cache_bytes: usize,
 ) -> (World, Vec<Workstation>) {
+    cluster_with_stores(seed, nodes, nodes, capacity_bytes, cache_bytes)
+}
+
+/// The first nodes are the stores.
+pub fn cluster_with_stores(
+    seed: u64,
+    nodes: usize,
+    stores: usize,
+    capacity_bytes: u64,
+    cache_bytes: usize,
+) -> (World, Vec<Workstation>) {
     let world = World::new(seed);
     let computers = world.add_computers(nodes);
     let start = |computer: &Computer| {
         let entry =
             if computer.index() == 0 { Entry::New } else { Entry::Join(vec![computers[0].address()]) };
-        let settings = Settings::new(entry, format!("ws{}", computer.index()), capacity_bytes);
+        let role = if computer.index() < stores { Role::Store } else { Role::Cache };
+        let settings =
+            Settings { role, ..Settings::new(entry, format!("ws{}", computer.index()), capacity_bytes) };
         let (rpc, kernel) = (computer.rpc(), Rc::new(KeepingKernel::new(computer.host())));
         let (config, its_kernel) = (Config::new(settings, cache_bytes), kernel.clone());
         let node = computer.run(async move {
@@ -132,6 +146,25 @@ impl Workstation {
     pub fn write(&self, handle: Handle, place: Place, data: impl Into<Bytes>) -> Result<()> {
         let data = data.into();
         self.run(async move |fs| fs.put(handle, place, data).await)
+    }
+
+    /// Until its next renewal, the node takes the cluster for huge, and so accepts writes for which there is no room.
+    pub fn mislead_about_room(&self) {
+        let view = self.node.view();
+        view.set_cluster_space(larkfs_map::Space { usable_bytes: 1 << 50, ..view.cluster_space() });
+    }
+
+    /// Writes a MiB at each place until one of them is accepted and cannot be saved. Returns how many were accepted.
+    pub fn write_beyond_room(&self, world: &World, handle: Handle, place: impl Fn(u64) -> Place) -> u64 {
+        let mut count = 0;
+        while self.fsync(handle).is_ok() {
+            // By then it has forgotten what the stores have told it.
+            world.run_for(Duration::from_secs(3));
+            self.mislead_about_room();
+            self.write(handle, place(count), noise(count, MIB)).unwrap();
+            count += 1;
+        }
+        count
     }
 
     /// As in Linux, the dirty pages are written first.

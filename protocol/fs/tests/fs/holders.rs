@@ -255,10 +255,12 @@ fn a_lock_that_nobody_else_has_taken_outlasts_its_lease() {
     let (locked, data) = (job.locked, job.data);
     for text in ["one", "two"] {
         // The first write after an `fsync` waits for the file's manager.
-        job.write("???".into()).unwrap();
+        job.write(text[..1].into()).unwrap();
         job.ws[4].write(locked, Place::At(0), text).unwrap();
         job.cut_off();
-        job.write(text.into()).unwrap();
+        job.ws[4]
+            .run(async move |fs| fs.as_user(HOLDER).put(data, Place::At(1), text[1..].into()).await)
+            .unwrap();
         job.heal();
         job.ws[4].run(async move |fs| fs.fsync(locked).await.and(fs.fsync(data).await)).unwrap();
         assert_eq!([job.seen_elsewhere(), job.ws[4].read_all(locked)], [text; 2]);

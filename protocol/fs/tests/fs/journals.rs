@@ -3,21 +3,27 @@
 use std::time::Duration;
 
 use larkfs_base::{Ino, MIB};
-use larkfs_fs::{Access, Client, Handle, Lock, LockFamily, LockOwner, Place, Result, SetAttr};
+use larkfs_fs::{Access, Client, Error, Handle, Lock, LockFamily, LockOwner, Place, Result, SetAttr};
 use larkfs_world::World;
 
 use crate::cluster::{Shorthand, Workstation, cluster, noise};
+use crate::lost_writes::{fill, make_room, small_cluster};
 
 const USER: u32 = 7;
+const OWNER: LockOwner = LockOwner { family: LockFamily::Fcntl, id: 1 };
+const WHOLE: Lock = Lock { owner: OWNER, range: 0..1, exclusive: true, pid: 1 };
+const SQLITES: Lock = Lock { range: (1 << 30) + 2..(1 << 30) + 512, ..WHOLE };
 
 /// The job on node 4 has locked the first of the two files.
 fn transaction() -> (World, Vec<Workstation>, [Ino; 2], [Handle; 2]) {
+    transaction_under(WHOLE)
+}
+
+fn transaction_under(lock: Lock) -> (World, Vec<Workstation>, [Ino; 2], [Handle; 2]) {
     let (world, ws) = cluster(1, 5);
     let files = ["database", "journal"].map(|name| ws[0].save(Ino::ROOT, name, "old".into()));
     let handles =
         files.map(|ino| ws[4].run(async move |fs| fs.as_user(USER).open(ino, Access::Write).await).unwrap());
-    let owner = LockOwner { family: LockFamily::Fcntl, id: 1 };
-    let lock = Lock { owner, range: 0..1, exclusive: true, pid: 1 };
     ws[4].run(async move |fs| fs.as_user(USER).lock(handles[0], lock, false).await).unwrap();
     (world, ws, files, handles)
 }
@@ -62,9 +68,63 @@ fn a_database_is_saved_only_after_its_journal() {
 }
 
 /// As SQLite does with `journal_mode=PERSIST`.
-#[larkfs_bugs::open(N21, "the journal has been ended too early")]
 #[test]
 fn so_it_is_if_its_header_is_overwritten() {
     let end = async |fs: Client, journal| fs.put_now(journal, Place::At(0), "\0".into()).await;
     assert!(database_after(end) == "new", "the journal has been ended too early");
+}
+
+/// In WAL mode, SQLite copies the log into the database under a shared lock, and then begins the log again.
+#[test]
+fn a_write_ahead_log_is_reused_only_once_its_checkpoint_is_saved() {
+    let (world, ws, [ino, _], [database, log]) = transaction_under(Lock { exclusive: false, ..SQLITES });
+    ws[4].run(async move |fs| {
+        fs.put_now(log, Place::At(0), "frames".into()).await.unwrap();
+        fs.put(database, Place::At(0), "new".into()).await.unwrap();
+        fs.put_now(log, Place::At(0), "header".into()).await.unwrap();
+    });
+    world.isolate(&ws[4].computer);
+    assert_eq!(ws[1].contents(ino), "new");
+}
+
+/// The job has SQLite's lock, on a full cluster. Returns the database, its journal and the filler, and handles on the first two.
+fn transaction_without_room() -> (World, Vec<Workstation>, [Ino; 3], [Handle; 2]) {
+    let (world, ws) = small_cluster();
+    let [database, journal, _] =
+        ["db", "db-journal", "scratch"].map(|name| ws[0].save(Ino::ROOT, name, noise(0, 4 * MIB)));
+    let open = |ino| ws[4].run(async move |fs| fs.as_user(USER).open(ino, Access::ReadWrite).await).unwrap();
+    let handles = [database, journal].map(open);
+    ws[4].run(async move |fs| fs.as_user(USER).lock(handles[0], SQLITES, false).await).unwrap();
+    let filler = fill(&world, &ws);
+    (world, ws, [database, journal, filler], handles)
+}
+
+/// Only stores to a mapping are taken without room.
+#[test]
+fn sqlite_cannot_end_its_journal_while_the_database_lacks_room_but_can_delete_other_files() {
+    let (_world, ws, [database, ..], [_, journal]) = transaction_without_room();
+    let outcomes = ws[4].run(async move |fs| {
+        let (fs, empty) = (fs.as_user(USER), SetAttr { size: Some(0), ..SetAttr::default() });
+        fs.setattr_through(journal, SetAttr { size: Some(5 * MIB as u64), ..empty }).await.unwrap();
+        fs.write_stores(database, 0, None, noise(1, 4 * MIB)).await.unwrap();
+        [
+            fs.put(journal, Place::At(0), "\0".into()).await,
+            fs.setattr_through(journal, empty).await.map(drop),
+            fs.rm(Ino::ROOT, b"db-journal").await,
+            fs.rm(Ino::ROOT, b"scratch").await,
+        ]
+    });
+    assert_eq!(outcomes, [Err(Error::NoSpace), Err(Error::NoSpace), Err(Error::NoSpace), Ok(())]);
+}
+
+#[test]
+fn nor_is_its_database_saved_without_a_journal_that_was_closed_for_want_of_room() {
+    let (world, ws, [database, journal, filler], [_, closed]) = transaction_without_room();
+    for ino in [journal, database] {
+        ws[4].run(async move |fs| fs.write_stores(ino, 0, None, noise(1, 4 * MIB)).await).unwrap();
+    }
+    assert_eq!(ws[4].close(closed), Err(Error::NoSpace));
+    world.run_for(Duration::from_secs(5));
+    make_room(&world, &ws, filler);
+    assert_eq!([database, journal].map(|ino| ws[1].contents(ino) == noise(1, 4 * MIB)), [true; 2]);
 }

@@ -22,12 +22,12 @@ const SETTLING_TIME: Duration = Duration::from_secs(30);
 const OWNER: LockOwner = LockOwner { family: LockFamily::Flock, id: 1 };
 const LOCK: Lock = Lock { owner: OWNER, range: 0..u64::MAX, exclusive: true, pid: 1 };
 
-fn small_cluster() -> (World, Vec<Workstation>) {
+pub fn small_cluster() -> (World, Vec<Workstation>) {
     cluster_with_disks(15, 5, 24 * MIB as u64)
 }
 
 /// Node 0 saves until there is no room. Returns the file that has taken it.
-fn fill(world: &World, ws: &[Workstation]) -> Ino {
+pub fn fill(world: &World, ws: &[Workstation]) -> Ino {
     let ino = ws[0].save(ROOT, "filler", Bytes::new());
     let handle = ws[0].open(ino, Access::Write);
     for bytes in [MIB, 200 * KIB] {
@@ -40,7 +40,7 @@ fn fill(world: &World, ws: &[Workstation]) -> Ino {
     ino
 }
 
-fn make_room(world: &World, ws: &[Workstation], filler: Ino) {
+pub fn make_room(world: &World, ws: &[Workstation], filler: Ino) {
     ws[0].open_emptied(filler);
     world.run_for(SETTLING_TIME);
 }
@@ -435,6 +435,7 @@ fn a_live_program_loses_nothing_with_one_that_has_closed_the_file_on_a_full_clus
     let ino = ws[0].save(ROOT, "log", Bytes::new());
     let [closed, handle] = [(); 2].map(|()| ws[4].open_with_token(ino));
     world.isolate(&ws[4].computer);
+    ws[4].mislead_about_room();
     ws[4].run(async move |fs| {
         for bytes in [BIG, BIG, BIG, BIG, MIB] {
             fs.put(closed, Place::End, noise(2, bytes)).await.unwrap();
@@ -487,7 +488,8 @@ fn no_change_whose_caller_was_killed_is_made_when_its_node_returns() {
 
 #[test]
 fn thousands_of_files_are_all_held_back_while_their_writer_is_away_and_all_saved_when_it_returns() {
-    let (world, ws) = cluster(12, 5);
+    // A node buffers only its share of what is free.
+    let (world, ws) = cluster_with_disks(12, 5, 2 << 30);
     ws[0].save(ROOT, "scene", "old".into());
     let handles = ws[4].run(async |fs| {
         let create = async |name: String| {

@@ -1,5 +1,6 @@
 //! Clients on whole simulated nodes.
 
+mod accepted_bytes;
 mod bounded;
 mod busy_files;
 mod closed_files;
@@ -14,6 +15,7 @@ mod kernel;
 mod late_writes;
 mod locks;
 mod lost_writes;
+mod making_room;
 mod model;
 mod other_bytes;
 mod other_writers;

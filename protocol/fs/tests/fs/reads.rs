@@ -13,14 +13,10 @@ use crate::cluster::{Shorthand, cluster, cluster_with_disks, noise};
 #[larkfs_bugs::open(K53, "the read fails")]
 #[test]
 fn a_machine_can_read_its_own_unsaved_appends_on_a_full_cluster() {
-    let (_world, ws) = cluster_with_disks(15, 5, 8 * MIB as u64);
+    let (world, ws) = cluster_with_disks(15, 5, 8 * MIB as u64);
     let log = ws[0].open(ws[0].save(Ino::ROOT, "log", Bytes::new()), Access::Write);
+    let count = ws[0].write_beyond_room(&world, log, |_| Place::End);
     let (last, read) = ws[0].run(async move |fs| {
-        let mut count = 0;
-        while fs.fsync(log).await.is_ok() {
-            fs.put(log, Place::End, noise(count, MIB)).await.unwrap();
-            count += 1;
-        }
         assert!(fs.read(log, 0, MIB).await.unwrap().to_bytes() == noise(0, MIB));
         (count - 1, fs.read(log, (count - 1) * MIB as u64, MIB).await)
     });
@@ -35,12 +31,8 @@ fn no_read_on_a_full_cluster_shows_an_append_at_a_place_that_it_does_not_get() {
     ws[1].save(Ino::ROOT, "ballast", noise(99, 8 * MIB));
     let ino = ws[0].save(Ino::ROOT, "log", Bytes::new());
     let [log, rival] = [0, 1].map(|node| ws[node].open(ino, Access::Write));
+    let count = ws[0].write_beyond_room(&world, log, |_| Place::End);
     let (end, early) = ws[0].run(async move |fs| {
-        let mut count = 0;
-        while fs.fsync(log).await.is_ok() {
-            fs.put(log, Place::End, noise(count, MIB)).await.unwrap();
-            count += 1;
-        }
         let end = (count - 1) * MIB as u64;
         (end, fs.read(log, end, 5).await)
     });

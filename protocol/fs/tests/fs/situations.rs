@@ -418,14 +418,10 @@ fn a_full_cluster_fails_the_writer_and_keeps_what_was_saved() {
 /// Found by the simulator. `cp` and `tar` seek so.
 #[test]
 fn seeking_data_works_on_a_full_cluster_behind_unsaved_writes() {
-    let (_world, ws) = cluster_with_disks(15, 5, 8 * MIB as u64);
+    let (world, ws) = cluster_with_disks(15, 5, 8 * MIB as u64);
     let file = ws[0].open(ws[0].save(ROOT, "frames", Bytes::new()), Access::Write);
+    let end = ws[0].write_beyond_room(&world, file, |count| Place::At(count * MIB as u64)) * MIB as u64;
     ws[0].run(async move |fs| {
-        let mut end = 0;
-        while fs.fsync(file).await.is_ok() {
-            fs.put(file, Place::At(end), noise(1, MIB)).await.unwrap();
-            end += MIB as u64;
-        }
         assert_eq!(fs.seek(file, end - 1, Seek::Data).await, Ok(end - 1));
         assert_eq!(fs.seek(file, 0, Seek::Hole).await, Ok(end));
         assert_eq!(fs.seek(file, end, Seek::Data).await, Err(Error::PastEnd));

@@ -160,3 +160,42 @@ fn an_operators_order_waits_for_an_election() {
         studio.finish(studio.computers[asker].spawn(order)).unwrap();
     }
 }
+
+fn is_any_missing(studio: &Studio) -> bool {
+    studio.running().any(|it| it.view().report().fragments_missing > 0)
+}
+
+/// A ninth machine makes the groups wider.
+fn studio_with_a_newcomer(seed: u64) -> Studio {
+    let mut studio = Studio::up(seed, 8);
+    save_files(&studio, 0);
+    studio.add();
+    assert!(!studio.run_until(seconds(10.0), || is_any_missing(&studio)), "seed {seed}, at the join");
+    studio
+}
+
+#[test]
+fn no_fragment_counts_as_missing_while_a_machine_joins() {
+    (1..=3).for_each(|seed| drop(studio_with_a_newcomer(seed)));
+}
+
+/// The cleaner replaces small segments while they are being copied.
+#[larkfs_bugs::open(N172, "in round")]
+#[test]
+fn nor_while_a_healthy_one_is_drained_and_taken_back() {
+    (1..=3).for_each(drain_and_take_back);
+}
+
+fn drain_and_take_back(seed: u64) {
+    let studio = studio_with_a_newcomer(seed);
+    let node = studio.id(8);
+    studio.computers.iter().for_each(|it| it.set_link_rate(Some(20_000_000)));
+    for round in 0..6 {
+        (0..200).for_each(|number| studio.save(number % 8, &format!("frame {round}.{number}"), 20 * KIB));
+        for draining in [true, false] {
+            petition(&studio, 0, Petition::Drain { node, draining }).unwrap();
+            let span = seconds(1.0 + round as f64);
+            assert!(!studio.run_until(span, || is_any_missing(&studio)), "seed {seed}, in round {round}");
+        }
+    }
+}

@@ -116,7 +116,7 @@ fn what_such_a_writer_has_kept_does_not_bring_a_dead_segment_back() {
 }
 
 /// On nearly full disks, a stripe does not go round such a store.
-#[larkfs_bugs::open(K7, "a fragment is on no disk")]
+#[larkfs_bugs::limit(K7, "a fragment is on no disk")]
 #[test]
 fn so_does_a_save_beside_a_store_that_is_down() {
     let mut rig = Rig::new(5, 0, |_| 8 * MIB);
@@ -124,6 +124,23 @@ fn so_does_a_save_beside_a_store_that_is_down() {
     while let Ok(segment) = rig.try_save(256 * KIB) {
         assert_eq!(rig.sound_fragments(segment), segment.layout.fragments(), "a fragment is on no disk");
     }
+}
+
+/// K7. The disks are nearly full, and a narrower stripe would take too much of them.
+#[test]
+fn a_save_that_leaves_a_slow_stores_fragment_on_its_way_counts_it_as_missing_at_once() {
+    let mut rig = Rig::new(5, 0, |_| 8 * MIB);
+    // The writer keeps no fragment for others.
+    rig.edit(|map| map.members.get_mut(&id(0)).unwrap().standing = larkfs_map::Standing::Draining);
+    rig.nodes[2].computer.set_disk_latency(Duration::from_millis(900));
+    let mut short_saves = 0;
+    while let Ok(segment) = rig.try_save(256 * KIB) {
+        if !Fragment::all_of(segment).all(|it| rig.nodes.iter().any(|node| node.store.has(it))) {
+            short_saves += 1;
+            assert!(rig.nodes[0].view.report().fragments_missing > 0, "status would say `ok`");
+        }
+    }
+    assert!(short_saves > 0);
 }
 
 /// What the hung disk of one store adds to a save of 32 MiB by another, whose link carries so many bits a second.
