@@ -60,8 +60,10 @@ pub enum Difference {
 
 impl Difference {
     #[cfg(test)]
-    const SENTENCES: [(Difference, &str); 14] = [
-        (Difference::WriterIsAway, "or has lost its lease and is not back"),
+    const SENTENCES: [(Difference, &str); 16] = [
+        (Difference::WriterIsAway, "So is one that a machine which is dead or away was writing"),
+        (Difference::CopyAfterPause, "A `copy_file_range` that has waited gives `EPERM`"),
+        (Difference::WorkingDirectoryAfterPause, "these can be old: - `getcwd`"),
         (
             Difference::ErrorInRemovedDirectory,
             "gives whichever other error applies too, and otherwise `ENOENT`",
