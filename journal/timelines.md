@@ -32,7 +32,7 @@ A group that goes on with a minority skips 2^38 terms, which is no leap: an oper
 The trial of this rule deleted both. They stay, for two reasons.
 - A cluster of level 7 has no timelines, and nor has a restore of its backups.
 - **A follower often does not know that its last entry is committed.** It hears that with the next message, and saves it with the next entry or checkpoint, up to 20 s later. No timeline can tell such an entry from one that was on its way at a power cut,
-  which must be dropped with no operator. The points can, since the disk has more frames than the one that its node went on from. `a_disk_waits_although_it_does_not_know_that_its_only_later_save_was_committed` has that case.
+  which must be dropped with no operator. The points can, since the disk has more frames than the one that its node went on from. `a_disk_waits_although_it_does_not_know_that_its_only_later_save_was_committed` has that case, and fails without them.
 
 So no test had to be loosened. The trial had let a node that returns early go on, because it had no lookout.
 

@@ -40,4 +40,5 @@ Nothing can tell an empty disk with only `--new`, while all the others are off. 
 
 ## Tests
 `two_histories.rs`, `founding.rs`, `later_backups.rs`, `a_machine_that_a_copy_has_given_up_waits_for_its_own_cluster` and `a_founders_early_disk_gives_no_old_answer_though_it_still_has_the_option_new` in `protocol/node`.
-On real nodes, `operations/node_runs_on_through_a_restore.py` and `operations/new_is_left_in_a_boot_script.py`. Formats, at level 8: `Held.plight`, `AskPlight` and `WouldFound`, and the file `other-history`.
+On real nodes, `node_runs_on_through_a_restore.py`, `late_disk_after_a_founding.py`, `new_is_left_in_a_boot_script.py` and `one_boot_script_with_new_and_join.py`.
+Formats, at level 8: `Held.plight`, `AskPlight` and `WouldFound`, and the file `other-history`.

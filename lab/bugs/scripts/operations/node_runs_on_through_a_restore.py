@@ -16,7 +16,6 @@ from fleet import IS_CONTROL, judge
 
 ALL, FOUR = range(5), range(4)
 IS_UNDONE = "undone" in sys.argv
-SAVES = [f"tuesday{number}" for number in range(50 if IS_UNDONE else 1)]
 
 
 def case(cluster):
@@ -38,16 +37,23 @@ def case(cluster):
     cluster.boot(ALL)
     cluster.ask("snapshot", "schedule", "14x1d")
     Path(cluster.mounts[0], "monday").write_text("monday")
-    time.sleep(8), send(signal.SIGSTOP, ALL), time.sleep(0.05)
-    each(lambda it: run("cp", "-a", data(it), cluster.disk(it) / "monday"), FOUR)
-    send(signal.SIGCONT, ALL)
-    for name in SAVES:
-        Path(cluster.mounts[4], name).write_text("tuesday")
-    time.sleep(IS_UNDONE)
-    kill([4]) if IS_CONTROL else send(signal.SIGSTOP, [4])
-    kill(FOUR)
-    if (data(0) / "map").read_bytes() != (cluster.disk(0) / "monday/map").read_bytes():
+    # The case needs a map that stands still from the copies to the pause, and a busy host can end a lease meanwhile.
+    for attempt in range(5):
+        time.sleep(8), send(signal.SIGSTOP, ALL), time.sleep(0.05)
+        each(lambda it: run("cp", "-a", data(it), cluster.disk(it) / "monday"), FOUR)
+        send(signal.SIGCONT, ALL)
+        saves = [f"tuesday {attempt} {number}" for number in range(50 if IS_UNDONE else 1)]
+        for name in saves:
+            Path(cluster.mounts[4], name).write_text("tuesday")
+        time.sleep(IS_UNDONE)
+        send(signal.SIGSTOP, reversed(ALL))
+        if all((data(it) / "map").read_bytes() == (cluster.disk(0) / "monday/map").read_bytes() for it in ALL):
+            break
+        send(signal.SIGCONT, ALL)
+        each(lambda it: shutil.rmtree(cluster.disk(it) / "monday"), FOUR)
+    else:
         return 2
+    kill(ALL if IS_CONTROL else FOUR)
     for index in FOUR:
         data(index).rename(cluster.disk(index) / "tuesday")
         run("cp", "-a", cluster.disk(index) / "monday", data(index))
@@ -70,7 +76,7 @@ def case(cluster):
         say(*run("larkfs", "accept-loss", "--yes", "--keep", "node-4", data(4), limit=150))
     if not cluster.wait(lambda: all(map(cluster.is_mounted, ALL)), 30):
         return True
-    return any(run("cat", f"{cluster.mounts[0]}/{name}", limit=30) != (0, "tuesday") for name in SAVES)
+    return any(run("cat", f"{cluster.mounts[0]}/{name}", limit=30) != (0, "tuesday") for name in saves)
 
 
 judge(case, 5, "--capacity", "128MiB", *(() if IS_UNDONE else ("--lost-after", "5")))
