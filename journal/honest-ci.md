@@ -13,6 +13,7 @@ CI refused three changes of four, and each failure that was traced was a real bu
 
 ## The choices
 **One try.** No outcome of a `fixed` case is retried. A case that is expected to fail has one try too, since its outcome decides nothing. `make test-long` gives it three, and fails on a stale mark.
+At first an exception in such a case was only reported too. A review pointed out that a script could then rot unseen, so three in a row still fail the build.
 
 **Three stages.** Unit tests and simulations come first, then real clusters, and last the cases that load the host on purpose or are expected to fail. A stage that fails ends the run.
 
@@ -28,3 +29,5 @@ from it a varying number of times. So each drill and each recorder gets a seed o
 | **A function that is constantly false, unless a feature is on** | Chosen. One build tries every bug, and the program has none of them. |
 
 The cost is about 90 calls in the product's source, which a reader must skip. Of the 32 bugs in the deleted mount and client, three fitted the other client as they were. One more bug, `changes-bear-no-stamp`, was caught only by the deleted client.
+
+**These have no fail point in today's mount yet,** so nothing shows that its checks would catch them: `changes-name-no-caller`, `close-clears-a-loss`, `dirty-pages-dropped`, `displaced-holders-stay`, `dsync-ignored`, `exit-does-not-wait`, `failed-saves-wait-for-viewers`, `fsync-needs-a-writer`, `full-cluster-buffers`, `guard-sleeps`, `kernel-keeps-rights`, `kernel-misses-growth`, `killed-changes-are-resent`, `late-stores-unchecked`, `losses-are-forgotten`, `lost-locks-stop-nobody`, `names-vouch-for-lost-writes`, `neighbours-take-lost-locks`, `programs-not-held`, `queued-writes-overtaken`, `recalls-are-obeyed-again`, `refused-writes-stay`, `restarts-forget-locks`, `stale-memory-is-trusted`, `stop-saves-nothing`, `stores-are-left-behind`, `unlock-before-saving`, `unlock-saves-one-file`, `writes-before-listing`. Some concern only deleted machinery.

@@ -32,7 +32,6 @@ Clusters of 0b44131a upgrade one machine at a time, so managers still answer its
 
 These cases tested only tracing, the guards, or the search for a lock's holders:
 
-- `writes/rename_elsewhere.py`
 - `security/writes_beyond_a_share.py`: `refusable old_kernel`
 - `outside/closed_lock_beside_a_crowd.py`: plain, `still_open`, `old_mount_in_use`
 - `kernel/held_programs.py`: `forks_and_signals`, `guard_is_killed`
@@ -58,6 +57,7 @@ These held a rule that has changed on purpose, either one version for each buffe
 |---|---|
 | The scenarios `one_read_of_up_to_1020_kib_sees_one_version` and `getcwd_waits_for_a_node_that_is_away_while_other_calls_go_on` | Those of the two changed rules, in `contract.py`. |
 | `dirty_pages_wait_for_a_paused_node`, `so_do_pages_that_are_being_written`, `so_do_more_pages_than_the_guard_can_lock` | `pages_with_such_writes_show_no_old_byte_meanwhile`, in `contract.py`. |
+| `writes/rename_elsewhere.py` | It needs a node that drops a killed program's writes, which are now saved. `rename_after_a_crash.py` also has a mark that outlives its node's restart. |
 | `a_guard_that_is_killed_is_replaced`, `no_name_or_attribute_ever_has_a_timeout` | They tested deleted machinery. `keeper.py` strikes the keeper. |
 | `the_new_client_breaks_no_promise` | It had become the same test as `the_first_seeds_break_no_promise`, which has its assertion. |
 | `the_new_mount_breaks_no_promise_under_the_model_of_linux` | It is renamed `the_mount_breaks_no_promise_under_the_model_of_linux`. |
