@@ -131,6 +131,7 @@ Its code has been deleted. These entries still say much about Linux.
 - [tests-that-can-fail.md](tests-that-can-fail.md): Five planted bugs were missed on the new mount, and one open bug had gone unnoticed. What became of the cases marked `race`.
 - [honest-ci.md](honest-ci.md): One try for each case, the order of the stages, seeds for drills, and planted bugs as fail points.
 - [limits-of-linux.md](limits-of-linux.md): The limits that concern names, locks and `sync`, checked against the source.
+- [limits-checked.md](limits-checked.md): A second reading of the limits, and the arguments that did not hold.
 - [switching.md](switching.md): The switch has twice been made and taken back. One revert makes it again, once the gate is passed.
 - [retired-cases.md](retired-cases.md): The cases that go at the switch, each with its reason.
 - [write-tokens.md](write-tokens.md): One machine writes a file at a time, and a late write is refused by the version on which it was made.

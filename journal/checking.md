@@ -1383,12 +1383,12 @@ A model that wrote none of them judged these by reading, as it did those in the 
 ## Tests that changed when accepted bytes got room
 | Test | Change | Why | Verdict |
 |---|---|---|---|
-| `a_lock_that_nobody_else_has_taken_outlasts_its_lease` | The write during the cut carries on from the last. Both files still have unsaved writes throughout it. | A write that goes back now waits for the locked file. | Unjudged |
-| `a_machine_can_read_its_own_unsaved_appends_on_a_full_cluster`, `no_read_on_a_full_cluster_shows_an_append_at_a_place_that_it_does_not_get`, `seeking_data_works_on_a_full_cluster_behind_unsaved_writes`, `a_live_program_loses_nothing_with_one_that_has_closed_the_file_on_a_full_cluster` | The node is given a false figure for the free room before it writes. The assertions are the same. | They need accepted writes without room, and `write` now refuses those. | Unjudged |
-| `thousands_of_files_are_all_held_back_while_their_writer_is_away_and_all_saved_when_it_returns` | Disks of 2 GiB for 1 GiB. | It fills the whole buffer while it is cut off, and its share was 121 MiB of 128. | Unjudged |
-| `a_repair_ends_after_a_retirement_and_the_loss_of_the_council` | It may fail only if status says `full`. | Stricter, for K38. | Unjudged |
-| The simulator's `fill_percent` | History within its reserve counts as used. | Saves may now be refused beside it. | Unjudged |
-| `making_room.rs`, and the last two of `journals.rs` | Carried over from the deleted client. Writes without room are stores to a mapping. | | Unjudged |
+| `a_lock_that_nobody_else_has_taken_outlasts_its_lease` | The write during the cut carries on from the last. Both files still have unsaved writes throughout it. | A write that goes back now waits for the locked file. | As strict. The old write is one that 0b44131a's manual says must wait. |
+| `a_machine_can_read_its_own_unsaved_appends_on_a_full_cluster`, `no_read_on_a_full_cluster_shows_an_append_at_a_place_that_it_does_not_get`, `seeking_data_works_on_a_full_cluster_behind_unsaved_writes`, `a_live_program_loses_nothing_with_one_that_has_closed_the_file_on_a_full_cluster` | The node is given a false figure for the free room before it writes. The assertions are the same. | They need accepted writes without room, and `write` now refuses those. | As strict. The old way to that state was N21 itself. |
+| `thousands_of_files_are_all_held_back_while_their_writer_is_away_and_all_saved_when_it_returns` | Disks of 2 GiB for 1 GiB. | It fills the whole buffer while it is cut off, and its share was 121 MiB of 128. | Accepted: the same files and assertions. A node that is cut off now takes less on small disks, as the rule on room demands. |
+| `a_repair_ends_after_a_retirement_and_the_loss_of_the_council` | It may fail only if status says `full`. | Stricter, for K38. | Stricter. |
+| The simulator's `fill_percent` | History within its reserve counts as used. | Saves may now be refused beside it. | **Looser** by the reserve, as the rule on history demands. P14 must say so. |
+| `making_room.rs`, and the last two of `journals.rs` | Carried over from the deleted client. Writes without room are stores to a mapping. | | As strict. K6 is now a limit, and B20 is still open. |
 
 ## Tests that changed with the fixes of N21, W19, L51 and L12
 Judged in the same way. The first is as strict. The second is narrower, and was accepted only if W19 keeps a row for the copiers that it leaves out.
@@ -1601,31 +1601,31 @@ A marked file now gets no free name until an `fsync` has reported it ([why](new-
 
 | Test | Change | Verdict |
 |---|---|---|
-| `a_file_whose_writer_has_just_gone_replaces_no_other_but_can_be_moved`, and its twin for dropped writes | Renamed. They also demand that a `rename` to a free name and a `link` fail before the report. | Unjudged |
-| `a_new_name_or_path_for_such_a_file_is_not_refused…` | Now `such_a_file_gets_a_new_path_at_once_and_a_new_name_only_after_a_report`. | Unjudged |
-| `it_is_kept_if_others_have_only_read…`, `old_stores_land_on_no_save…`, `a_writer_with_a_sick_link…`, `but_it_is_refused_on_a_machine_where…` | An `fsync` that must fail comes before their `rename` of a marked file. | Unjudged |
-| `random.rs`, and `failures.rs` in `lab/check` | The excuse for an absent writer's file now covers free names and links, as it did for the former mount. | Unjudged |
-| `move_that_copies.py`, `trial_mount_publishes_a_part.py`, `handoffs` in `aimed.py`, and the dead writer's scenario in `contract.py` | The directory must move, and the file must be refused a new name. | Unjudged |
-| `a_lost_lock_stops_the_changes_of_its_user_and_of_nobody_else` | Now `…its_holder_and_no_other_job_of_its_user`. The sibling must keep its frame and go on, and the holder's reads must fail. | Unjudged |
-| `build_during_a_cut.py` | It could not be set up, since a first write needs a token. The job now writes once before the cut. | Unjudged |
+| `a_file_whose_writer_has_just_gone_replaces_no_other_but_can_be_moved`, and its twin for dropped writes | Renamed. They also demand that a `rename` to a free name and a `link` fail before the report. | Stricter. |
+| `a_new_name_or_path_for_such_a_file_is_not_refused…` | Now `such_a_file_gets_a_new_path_at_once_and_a_new_name_only_after_a_report`. | Stricter. |
+| `it_is_kept_if_others_have_only_read…`, `old_stores_land_on_no_save…`, `a_writer_with_a_sick_link…`, `but_it_is_refused_on_a_machine_where…` | An `fsync` that must fail comes before their `rename` of a marked file. | As strict. They had relied on N128. |
+| `random.rs`, and `failures.rs` in `lab/check` | The excuse for an absent writer's file now covers free names and links, as it did for the former mount. | As strict as for the former default mount, and P7 demands the error. |
+| `move_that_copies.py`, `trial_mount_publishes_a_part.py`, `handoffs` in `aimed.py`, and the dead writer's scenario in `contract.py` | The directory must move, and the file must be refused a new name. | As strict, for the changed rule on directories. |
+| `a_lost_lock_stops_the_changes_of_its_user_and_of_nobody_else` | Now `…its_holder_and_no_other_job_of_its_user`. The sibling must keep its frame and go on, and the holder's reads must fail. | Stricter. It no longer holds the sibling's changes to fail, which was the bug. |
+| `build_during_a_cut.py` | It could not be set up, since a first write needs a token. The job now writes once before the cut. | As strict. |
 
 ## Tests that changed when writes to other bytes were kept
 These made a loss by having another node write *beside* an absentee's write, which now loses nothing ([why](overtaken-writes.md)).
 
 | Test | Change | Verdict |
 |---|---|---|
-| `kill_writer` in `lost_writes.rs`, and `a_program_mends_no_loss_of_writes_that_came_after_its_open` | The two writes now share a byte. No assertion has changed. | Unjudged |
-| `an_absentees_appends_follow_those_of_others_but_no_other_change` | It is now `…follow_the_writes_of_others_but_no_truncation`. An append follows a write at the end, as in 0b44131a's manual, and a truncation drops it. | Unjudged |
+| `kill_writer` in `lost_writes.rs`, and `a_program_mends_no_loss_of_writes_that_came_after_its_open` | The two writes now share a byte. No assertion has changed. | As strict. They had relied on N86. |
+| `an_absentees_appends_follow_those_of_others_but_no_other_change` | It is now `…follow_the_writes_of_others_but_no_truncation`. An append follows a write at the end, as in 0b44131a's manual, and a truncation drops it. | Stricter. The old one demanded N86. |
 
 ## Tests that changed with level 8
 | Test | Change | Verdict |
 |---|---|---|
-| `a_restore_can_begin_before_every_node_has_been_upgraded` | Deleted. It held a path for clusters of level 6, which this program cannot join. | Unjudged |
-| `builds_talk_only_if_they_mean_the_same_by_a_level_that_both_speak` | It compared pairs of made-up builds. The check now knows its own build, so the table has nine peers, with 0b44131a among them. | Unjudged |
-| The four tests of `datagram/tests.rs` | The same assertions, for each pair of levels. | Unjudged |
-| `both-mounts-write`, and the form `dropped` of `late_writes.py` | Deleted. [mixed-versions.md](mixed-versions.md) names what replaces them. | Unjudged |
-| The checker's own tests | The checker has lost the former default mount's rules, which no run used any more. A crash no longer stands for an unmount, an absence excuses no short copy, and the assertions about that mount have gone. | Unjudged |
-| `packaging/test` | It has lost the default mount's branches, and a look at the reserve guard's tracers. Every assertion for this mount stays. | Unjudged |
+| `a_restore_can_begin_before_every_node_has_been_upgraded` | Deleted. It held a path for clusters of level 6, which this program cannot join. | Accepted: deleted machinery. |
+| `builds_talk_only_if_they_mean_the_same_by_a_level_that_both_speak` | It compared pairs of made-up builds. The check now knows its own build, so the table has nine peers, with 0b44131a among them. | As strict. It tries one direction only, since the other is 0b44131a's own code. |
+| The four tests of `datagram/tests.rs` | The same assertions, for each pair of levels. | Stricter. |
+| `both-mounts-write`, and the form `dropped` of `late_writes.py` | Deleted. [mixed-versions.md](mixed-versions.md) names what replaces them. | Accepted. Neither they nor their replacements run in `make test`. |
+| The checker's own tests | The checker has lost the former default mount's rules, which no run used any more. A crash no longer stands for an unmount, an absence excuses no short copy, and the assertions about that mount have gone. | Stricter for crashes and short copies. **Looser** for N86: see [below](#verdicts-on-the-changes-since-0b44131a). |
+| `packaging/test` | It has lost the default mount's branches, and a look at the reserve guard's tracers. Every assertion for this mount stays. | As strict. |
 
 ## A move to a free name, with both mounts
 The drill with both mounts failed once in about 200 runs, for an `EIO` from a `rename` with `RENAME_NOREPLACE` on the default mount. A paused node with the new mount had the scene open `O_RDWR`, and had read it.
@@ -1650,16 +1650,16 @@ A model that wrote none of them judged them by reading. Nothing in the last colu
 | `tokens.rs`, `snapshots.rs` | No. | Only additions. | Nothing. |
 | 5f9278d2, the checker | Yes, given the default mount's rule for marked files that the commit cites. | Looser by one narrow excuse: default mover, absent new-mount holder, open and read. Two negative cases are tested. Acceptable; the needless `EIO` remains bug B9. | Add the fourth pairing (`vec![0]`: false). |
 
-One later change is unjudged: N54's script went from `fixed` to a `race` of [N154](bugs/N154-a-link-beside-an-open-holds-up-saves.md), which is open.
+One later change was looser: N54's script went from `fixed` to a `race` of [N154](bugs/N154-a-link-beside-an-open-holds-up-saves.md). It is `fixed` again.
 
 ## Tests of losses and restores that changed with their fixes
 | Test | Change | Verdict |
 |---|---|---|
-| `accepting_gives_up_no_file_of_a_machine_that_is_off_though_reads_no_longer_wait_for_it` | It demanded K25 itself. As `accepting_gives_up_no_file_of_a_machine_that_has_been_off_for_over_an_hour`, it waits the same 4,500 s, and demands `unavailable` where it did `lost`. | Unjudged |
-| `restore_kills_a_running_program.py linked` | It accepts a refusal, if the file is unchanged and both names are restored once they have been deleted. The program must still live. | Unjudged |
-| `restore_trips_a_quota.py` | It stops waiting for a refusal once the restore has ended, and then also demands status 0 and the old bytes. | Unjudged |
-| `restore_in_place_overwrites_a_save.py told`, `restore_destroys_a_save_that_its_undo_lacks.py`, `roots_restore_hands_a_user_anothers_secret.py` | They act while a restore has its spare name. With no copy to save, that lasts 0.1 s and not 0.5 to 0.8, so `strace` now holds the restore there for 2 s. No assertion has changed. | Unjudged |
-| `recoveries_at_once_get_two_regions.py` | Its case for the deleted mount is gone. It also demands that a local disk shows the same. | Unjudged |
+| `accepting_gives_up_no_file_of_a_machine_that_is_off_though_reads_no_longer_wait_for_it` | It demanded K25 itself. As `accepting_gives_up_no_file_of_a_machine_that_has_been_off_for_over_an_hour`, it waits the same 4,500 s, and demands `unavailable` where it did `lost`. | As strict. The old one was wrong. |
+| `restore_kills_a_running_program.py linked` | It accepts a refusal, if the file is unchanged and both names are restored once they have been deleted. The program must still live. | Accepted. It was open, and asks less than it did of the restore, but as much of the program and the bytes. |
+| `restore_trips_a_quota.py` | It stops waiting for a refusal once the restore has ended, and then also demands status 0 and the old bytes. | Stricter. It would miss a refusal that ends before the restore does, but a copy's `fsync` still stands for 300 s. |
+| `restore_in_place_overwrites_a_save.py told`, `restore_destroys_a_save_that_its_undo_lacks.py`, `roots_restore_hands_a_user_anothers_secret.py` | They act while a restore has its spare name. With no copy to save, that lasts 0.1 s and not 0.5 to 0.8, so `strace` now holds the restore there for 2 s. No assertion has changed. | Stricter: the race is now forced. |
+| `recoveries_at_once_get_two_regions.py` | Its case for the deleted mount is gone. It also demands that a local disk shows the same. | As strict. |
 
 ## The checks of ab550be8
 `.ci/run` passed once on a clean clone. The drill with both mounts then passed 120 runs of 120, a drill of kills and pauses on the default mount 60 of 60, and N47's script 18 of 18.
@@ -1668,34 +1668,92 @@ An independent record of 128,951 calls under 88 faults showed no silent loss. It
 ## The rule for handles, and the order of writes
 | Test | Change | Verdict |
 |---|---|---|
-| `known/long_read.py`, `one_read_of_up_to_1020_kib_sees_one_version` | They held a rule that has changed on purpose. [order-of-writes.md](order-of-writes.md) names what replaces each. | Unjudged |
-| `a_read_shows_one_version` in `steps.rs` | Its mark is now `limit`, under the same changed rule. | Unjudged |
-| `a_file_is_busy_while_it_is_written_...` in `fs/tests` | The client no longer says whether a file is busy. The same steps now look at whether the reader has been refused its token. | Unjudged |
-| `two_ring_reads_in_a_batch.py`, both forms | From `race` to `fixed`. | Unjudged |
+| `known/long_read.py`, `one_read_of_up_to_1020_kib_sees_one_version` | They held a rule that has changed on purpose. [order-of-writes.md](order-of-writes.md) names what replaces each. | As strict, for the changed rule. Nothing holds a direct read of over 1,020 KiB to one version any more. |
+| `a_read_shows_one_version` in `steps.rs` | Its mark is now `limit`, under the same changed rule. | Accepted: the changed rule. |
+| `a_file_is_busy_while_it_is_written_...` in `fs/tests` | The client no longer says whether a file is busy. The same steps now look at whether the reader has been refused its token. | As strict. |
+| `two_ring_reads_in_a_batch.py`, both forms | From `race` to `fixed`. | Stricter. |
 
 ## Limits of the write path
 | Test | Change | Verdict |
 |---|---|---|
-| The open cases of L8, W3, W18, S8 and B17 | Their mark is now `limit`. Their scripts are the same. [limits-of-writes.md](limits-of-writes.md) has the arguments. | Unjudged |
+| The open cases of L8, W3, W18, S8 and B17 | Their mark is now `limit`. Their scripts are the same. [limits-of-writes.md](limits-of-writes.md) has the arguments. | **Looser** than it says: three of W3's and two of W18's were `fixed` on the former default mount. They are [limits](limits-checked.md) of a mount that traces nothing. S8's argument fails. |
 
 ## Two histories
 [A node that meets another history](two-histories.md) now waits where it exited, and needs an operator where it chose by itself.
 
 | Test | Change | Verdict |
 |---|---|---|
-| `a_machine_that_missed_a_restore_in_which_the_map_stayed_the_same_stops_and_keeps_its_disk` (now `…waits_and…`), and three of `so_it_does_if_…` in `later_backups.rs` | They demanded that the node exits at its start. Now it must not, must not start either, must keep its metadata, and must give its reason. | Unjudged |
-| `its_history_is_kept_if_all_are_stopped_and_it_starts_first` | It also runs `--keep`, and looks for all 50 names. | Unjudged |
-| `a_council_that_was_given_up_while_it_ran_undoes_no_later_save` | The operator's word is given on the machines that were cut off, since they have later commits. Its assertions are the same. | Unjudged |
-| The simulator's `--disaster` | Its operator gives that word too. 120 seeds passed without it. | Unjudged |
-| `the_guide_keeps_either_history_after_any_later_disks_have_turned_up` | It also demands that no node keeps ending. | Unjudged |
-| `node_runs_on_through_a_restore.py` | The fifth node must wait, and `--keep` must bring back every save. `undone` no longer demands that all mount with no command. The restored nodes make one save, so that they have gone on. | Unjudged |
-| `a_snapshot_of_the_last_half_second_waits_however_long_for_the_nodes_that_can_tell` | It is a limit, no longer a race, and tries three seeds in place of one. | Unjudged |
-| `early_snapshots.py`, both cases | They were marked as races of L18, and are now `fixed`. | Unjudged |
-| `two_futures_of_one_shard_share_no_inode_number_whatever_is_drawn` | It is the same, and marked as a limit: it has no council. A new test has one. | Unjudged |
-| The check of leases after every event, in `simulated/studio.rs` | It judged each lease by the map with the highest version, even if a council of old disks had written that. Allotments let such a council outrun the real one, and two tests of `early_backups.rs` failed. A lease is no longer judged by a fork that has forgotten it. | Unjudged |
+| `a_machine_that_missed_a_restore_in_which_the_map_stayed_the_same_stops_and_keeps_its_disk` (now `…waits_and…`), and three of `so_it_does_if_…` in `later_backups.rs` | They demanded that the node exits at its start. Now it must not, must not start either, must keep its metadata, and must give its reason. | Stricter. |
+| `its_history_is_kept_if_all_are_stopped_and_it_starts_first` | It also runs `--keep`, and looks for all 50 names. | Stricter. |
+| `a_council_that_was_given_up_while_it_ran_undoes_no_later_save` | The operator's word is given on the machines that were cut off, since they have later commits. Its assertions are the same. | As strict, for the rule that only an operator chooses. |
+| The simulator's `--disaster` | Its operator gives that word too. 120 seeds passed without it. | Accepted, for that rule. It would now miss a machine that asks for the word needlessly. |
+| `the_guide_keeps_either_history_after_any_later_disks_have_turned_up` | It also demands that no node keeps ending. | Stricter. |
+| `node_runs_on_through_a_restore.py` | The fifth node must wait, and `--keep` must bring back every save. `undone` no longer demands that all mount with no command. The restored nodes make one save, so that they have gone on. | Stricter for the saves. `undone` was open, and now allows a command although all five have one history again. |
+| `a_snapshot_of_the_last_half_second_waits_however_long_for_the_nodes_that_can_tell` | It is a limit, no longer a race, and tries three seeds in place of one. | The same: neither mark can fail. |
+| `early_snapshots.py`, both cases | They were marked as races of L18, and are now `fixed`. | Stricter. |
+| `two_futures_of_one_shard_share_no_inode_number_whatever_is_drawn` | It is the same, and marked as a limit: it has no council. A new test has one. | **Not accepted.** A cure is known, so it is [no limit](limits-checked.md). |
+| The check of leases after every event, in `simulated/studio.rs` | It judged each lease by the map with the highest version, even if a council of old disks had written that. Allotments let such a council outrun the real one, and two tests of `early_backups.rs` failed. A lease is no longer judged by a fork that has forgotten it. | The old one was wrong. The new one is **looser** than it need be: while a fork has the highest version, no map judges the real leases. Judge each by the newest map of its own line. |
 
 ## Waits for the inode's lock
 | Test | Change | Verdict |
 |---|---|---|
-| The stand-in kernel of `fs/tests` | It now also holds `finish_append` back for a write that stands still, as the real one does, since a commit no longer asks for a pause. Its tests are unchanged. | Unjudged |
-| The tests of N140, K24 and K52 in `steps.rs`; the scripts of N154 and N155 | Their marks have gone, or are now `fixed`. The tests are unchanged. | Unjudged |
+| The stand-in kernel of `fs/tests` | It now also holds `finish_append` back for a write that stands still, as the real one does, since a commit no longer asks for a pause. Its tests are unchanged. | As strict. It does what `vfs` does, which the model of Linux tests. |
+| The tests of N140, K24 and K52 in `steps.rs`; the scripts of N154 and N155 | Their marks have gone, or are now `fixed`. The tests are unchanged. | Stricter. |
+
+## Verdicts on the changes since 0b44131a
+A model that wrote none of them judged the tables above, and those below, by reading the whole difference in the tests. Nothing was run.
+The measure is what the former default mount was held to, since that is what users had. Many tests had a branch for each mount, and kept the trial mount's without being listed.
+
+### Changes that were not listed
+| Test | Change | Verdict |
+|---|---|---|
+| `users.py`, `become_its_user` in `lab/check`, and `storm.py` | A lock's holder and the strangers beside it had one user, and now have two. | **Looser.** Those cases would pass if a lost lock stopped its whole user again. Give them one user. Only `contract.py` and `jobs.rs` hold that rule now. |
+| `overtaken.rs` in `lab/check`, and `saves` in `lab/differential` | An absent node's save may fail if another has written anywhere in the file. | **Looser.** That is N86. Demand a shared cell, unless a node of level 7 takes part. |
+| `locks.py`, for a lost lock | The holder's read through a new descriptor need no longer fail. | **Looser.** Put it back. |
+| `half_a_frame.py`, `lost_lock_with_rival.py`, `rename_after_a_crash.py`, `morning_after.py` | They stopped demanding that a free name is refused. | **Looser.** Put that back. |
+| `data.py`, `many_files.py`, `unattended_stores.py`, `written_pages.py`, `stores_undo_saves.py`, `held_copies.py`, `hold_limits.py`, `late_stores` in `aimed.py` | An absent node's stores may fail beside a save of other bytes. | **Looser.** That is N86 too. |
+| `UNSEEN_WRITES` in `appends.py` | AIO may give `EAGAIN` too. | **Looser.** The node reads those flags again, so only the ring needs it. |
+| `killed_waiters.py`, three cases | From `fixed` to `open`. | **Looser.** They need a cure or an argument. |
+| `lapses.py` | A copy may give `EPERM`, and a load `SIGBUS`, at a file's old end. | Looser, by the limit K51. Neither may give a false end. |
+| `jobs.py` and `gale.py` | A write may end, or be seen to end, at its first page. | Looser, as Linux splits it. The manual says so. |
+| `stopped_mount_point.py` | It no longer looks for mounts that pile up, or for a bare directory after `umount`. | Slightly looser. The first look would still apply. |
+| `lab/bugs/run` | A case that is expected to fail, and crashes, has a stale mark where it failed the build. | **Looser** than is needed for one that passes. So the new assertions in the cases of K27 and N149 can fail only `make test-long`. |
+| `lab/bugs/run`, `scripts/test` and the drills' seeds | One try, three stages, and all suites on this mount. | Stricter. |
+| The planted bugs | 30 of 115 went with their code. | **Looser.** Nothing now shows that the checks would catch an ignored `O_DSYNC`, an unlock that saves nothing, a forgotten loss, or a lost lock that stops nobody. Plant those in `fs`. |
+| The test of ranks in `slow_files.rs` | A rank may be filled to its end, where half was kept free. | Accepted. The allowance is now in each file's own time, and is a half where it was a whole. |
+| `lab/kernel/src`, `lab/world` and `lab/sim` | New stops, faults and counts. | As strict. No rule of the model was weakened. |
+| 62 cases, from `open` or `race` to `fixed` | | Stricter. |
+
+### The tests that went with the former mount
+[one-mount.md](one-mount.md) lists them.
+
+| Tests | Verdict |
+|---|---|
+| Those of tracing, the guards and the search for holders | Accepted: deleted machinery. |
+| Those of `getcwd`, `FIONREAD`, a new owner, and one version for each read | Accepted: two of the changed rules. `contract.py` is as strict for the new ones. |
+| `rename_elsewhere.py` | Accepted, but for another reason than is given: a killed program's writes are now kept, so it cannot be set up. `rename_after_a_crash.py` has a mark that outlasts a restart. |
+| `listed_before_it_works.py` | It tested no guard. A mount that is listed may now fail its calls, which is a weaker promise. |
+| The three scenarios of dirty pages in `stores.py` | **Looser.** They demanded that the stores are kept, and their replacement does not. |
+| The three tests of both mounts, and four cases that now need the release | **Looser.** `make test` no longer runs any of what managers do for the former mount. |
+| The deleted client's own tests | 154 of their 319 names are in no other suite. They were not judged one by one. Those of N86 and of lost locks hold rules that remain, and should be carried over. |
+
+### What docs/semantics.md promises less
+These are beside the three rules that changed on purpose.
+
+| At 0b44131a | Now |
+|---|---|
+| One `read` saw one version, however long. | With `O_DIRECT` too, only up to 1,020 KiB. |
+| A `write` showed elsewhere whole. | Its first page can show without the rest. |
+| An absence dropped only stores whose own bytes had changed, and failed no descriptor for good. | Any change to their page drops them. Their descriptors fail for good, and their mappings give `SIGBUS`. Stores beside unsaved appends are dropped too. |
+| Dropped writes took their own programs' later writes with them. | They take the whole machine's later writes to that file. |
+| The first append after an absence had the right position. | It is a guess (W3). |
+| Copies and loads waited at a file's old end. | They can give `EPERM` or `SIGBUS` (K51, K52). |
+| An append through io_uring was told from its ring, and holes worked for every caller. | `EAGAIN` (W18) and `EOPNOTSUPP` (L33). |
+| A write that failed had done nothing. | It can have been seen (N177). |
+| A program behind another's `fsync` or `write` could be killed within seconds. | It cannot, and the page has lost its exception. |
+| The holder of a lost lock got `SIGBUS` for what had changed, and its neighbours could not write the locked file. | Its mappings show what they have read, and they may write. |
+| An unlock saved what the holder's descendants had changed. | It saves by user, so not a descendant that runs as a third. The page does not say so. |
+| Scheduled history never made a save fail (P14). | Its reserve can. The sentence is unchanged. |
+| No call waited over 5 s for a dead machine (P17). | A save in place can, behind [about 7 GiB of its open files](sweep-times.md). The sentence is unchanged. |
+
+Lost with no replacement: that a write is saved if another thread has closed its descriptor, that a clean stop answers the changes which it has begun, that each open descriptor is told of a loss for itself, and that a file with stores shows a block to `tar --sparse`.

@@ -64,4 +64,22 @@ Processor time for both ends together, in a development build, three runs in tur
 By those figures, a chair that meets 1,000 nodes at once spends 0.16 s on agreements, in both directions together.
 
 ## Tests
-Each of six tests in `machine/net` failed with its part of the cure taken out. The two cases of N174 failed on the commit before. Nobody but their author has reviewed these designs, and no virtual machine was really restored.
+Each of six tests in `machine/net` failed with its part of the cure taken out. The two cases of N174 failed on the commit before. No virtual machine was really restored.
+
+## A second reading
+A model that wrote none of this read `machine/net` at 7500cf2a, and ran nothing. **It found no way to read or forge traffic, and no pair that stays silent.**
+
+| Question | Finding |
+|---|---|
+| Replay | A datagram is taken only under its receiver's present ticket and key, and once. A record's tag covers its number, and a replayed opening meets a new share. |
+| Downgrade | Once either end has level 8, each change of the levels ends in a refusal or in unlike keys. A node of that level sends no payload in the old format, whatever it is sent. |
+| Nonces | Each outer key is used once. Inner keys and records draw 96 bits, and each has one direction. After level 7 is retired, each answer has a new key. |
+| A key that leaks later | It opens the letters, which have only addresses, counters and shares. Both shares go into the inner key. |
+| Restarts and losses | Every message that cannot be opened draws an offer, and every later offer is accepted. A second acceptance makes a new offer, and keeps the counters that were taken. |
+
+Four things are weaker than they sound. None needs a change.
+- **A payload can still arrive twice.** A letter does not name its receiver. If one for B is replayed at C, C makes an offer, and the sender repeats its last two payloads to C under new counters. Level 7 does the same.
+  That is no more than a network that delays and duplicates, which the simulator has. So no protocol may count on a datagram coming once.
+- **Until the level rises, two new programs can be made to use level 7's records,** by changing the opening. The manual promises nothing before then.
+- **A virtual machine that is restored with its memory** takes again what it had received since. As a sender it is ignored, with no offer, until its counter has passed the old one. Booting it cures both.
+- **An inner key lasts as long as both processes,** through a change of the cluster key too. Whoever reads a node's memory can open the datagrams of its whole run.

@@ -1,0 +1,31 @@
+# A second reading of the limits
+
+## The problem
+A limit excuses a wrong answer for good, and several had been argued only by whoever gave up on them. A model that wrote none of them read each against the source of Linux 6.12, and of 6.1 where that is named. Nothing was run.
+
+## Arguments that fail
+| Id | The argument | Its gap | What would mend it |
+|---|---|---|---|
+| K13 | [Two histories cannot know each other's numbers](inode-numbers.md). | They need not. That entry itself names a cure: a random generation in each inode and each name, which turns the wrong file into a dangling name. It was left for its cost. | It is an open bug until that is built. |
+| S8 | [No request can be put back](limits-of-writes.md). | From Linux 6.9, `fuse_resend` (fs/fuse/dev.c) queues every unanswered request again, bytes and all. A plain `write` can also be read again from its caller, as the former mount did, and as this one reads AIO's control blocks. | It is a limit only for `sendfile` and asynchronous writes before 6.9. The rest is an open, needless error. |
+| H19 | [It takes root to lower `max_background`](limits-of-writes.md). | The mechanism is as described, but programs can use up 65,535. Each `POSIX_FADV_WILLNEED` of one page is a background read for which nobody waits, and `fuse_readahead` gives way to congestion only for pages beyond those asked for. They would all have to be unanswered at once. | Say so in the manual. Or refuse reads ahead once most of that room is taken. |
+
+## Arguments that hold in part
+| Id | What holds | What does not follow |
+|---|---|---|
+| K52 | `fuse_do_setattr` calls `fuse_set_nowrite` before its request, and releases it only with the answer. If a call that must save or resize holds another machine's inode lock meanwhile, [something must give way](inode-lock.md). | A plain buffered write need not wait: it could be marked and answered before it has the token. That was not tried. What gives way is a timer of 3 s, after which the truncation succeeds. |
+| W3, W18 | `generic_write_checks` chooses the position before any request, and no flag of the call is sent. | The former default mount passed five of these cases, by tracing the caller or reading its ring. They are limits of a mount that does neither. |
+| N177 | `fuse_fill_write_pages` unlocks each page that is up to date before any request. | A direct handle has no such moment. So this is the price of [caching every handle that can read](cached-or-direct.md), as B17 is that of the other half of that rule. |
+| N170 | `btrfs_fileattr_set` takes the attribute only for an empty file, and an extent that a snapshot shares is always copied. | A node could rewrite an older directory's files one at a time while it has room, and those that a start must write first. So that part is work not done. |
+| W49 | No such call reaches a plain FUSE mount. | [A `fuseblk` mount was built](syncfs.md), and passed on 7.3. It was dropped for its side effects, which makes this a choice there. |
+
+## Arguments that hold
+| Id | What was read |
+|---|---|
+| K10 | `filemap_fault` and `filemap_map_pages` ask nobody, and `mmap` sends no request, so neither the sweep's end nor the number of mappings can be known elsewhere. |
+| K51 | `vfs_copy_file_range` calls `generic_copy_file_checks`, which cuts the length, before `rw_verify_area`. |
+
+The arguments in [limits-of-linux.md](limits-of-linux.md), [limits-of-room.md](limits-of-room.md) and [restore-limits.md](restore-limits.md) already have two readers. They were read once more without the source, and nothing else was found. L51 was not checked, since neither kernel has that fault.
+
+## A wrong guess
+A `fuseblk` mount looked like a cure for L12, since a comment in `fuse_file_release` says that its release is synchronous. The code below it does that only for virtiofs, and a write-back holds the file open in any case.
