@@ -48,9 +48,15 @@ The timers were deleted first, and each hang was traced. Figures are from the mo
 | A fill, and a write-back, waited for the notices of their machine's commits. | They wait only for the commit. | One hang in eight seeds each. |
 | A raise waited out the grace for padding, which local truncations kept renewing. | It fails after 250 ms, and is tried with the present size. | A stall of 9 s went. |
 | A writer's turn held up the fill that its own recall depended on. | Readers pass a writer that has waited 400 ms. A truncation that holds up a recall is answered before its notices. | Not run apart. |
+| After a restart, a write with the lock waited for its turn at settling, and three callers that needed the lock kept taking that. | Turns go in the order of asking. | 4 of 100 seeds of the stress had stood still, until `stat` failed. |
 
 **A loss on the way (N180).** A truncation that is sent under a recall stands in no line. The recall could end while one was on its way, which then landed after the next writer's grant, and that writer's bytes were dropped with `EIO`.
 It needed no fault, and showed in three of four seeds on kernels before 6.16. The recall now waits for it.
+
+**Zeroes on the way.** One of those 100 seeds read a zero at an old end. By its trace, an eviction for a follower had run out of time after it had seen the page, and the next eviction took that page's absence for proof, although a direct append had dropped it from under a reader.
+One sight is now good for one try, and an eviction ends with its pause. No test forces that.
+
+**A write waits for a pending cut,** unless the cut may be waiting for that write's own page. A write that lengthened the file would have the fill of the last page refused.
 
 ## Not taken
 | Option | Why not |
@@ -59,6 +65,7 @@ It needed no fault, and showed in three of four seeds on kernels before 6.16. Th
 | A hole's maker keeps Map through its notices, and lets only readers by. | It needs no care for overtaken holes, and was built. But a cached append elsewhere holds its lock until it has Write. With the next row, 12 of 200 seeds hung and 21 stood still for 10 s. |
 | No limit on any notice, and an append that is in the way fails after 10 s. | Built too. A truncation beside dirty pages still hung through write-backs, and programs got `EINTR` with no fault. |
 | Grow the file first, and punch afterwards | The call would no longer be atomic. |
+| Answer a waiting follower before a direct append, and keep its fill's pause for the eviction. | Built. In the model it gave 12% and 30% more appends in two seeds, which is far from N182's target. |
 | Fill all pages without a token, as the old mount did | Stores to such a page could not be saved, and the keeper's sweeps are allowed for only when a token is granted. |
 
 ## What is left
@@ -66,6 +73,10 @@ It needed no fault, and showed in three of four seeds on kernels before 6.16. Th
   The notice does, behind the bar, once a call on that machine has waited for this file's token for 3 s without a break. That happened in 11 of 200 mixes, all with such a truncation. Before Linux 6.16, any `O_RDWR` handle may have dirty pages.
 - **A recall does without the lock** if that stays in unknown hands for 250 ms while a write-back or a fill here is stuck. Linux does not say what the holder waits for. A cached write that stands still just then can be seen, and not seen again until it goes on (N177).
 - **A thread that stands still with the lock** now holds up other machines for as long as it does, if its machine has the file open `O_RDWR` (S2).
+- **A shared log is slow beside followers on its writers' machines (N182).** Linux drops the last page before a direct append, whoever holds it, and the size must then wait 100 ms for such a reader (W15). Only a page that was evicted first spares that.
+  Four writers made 360 appends in 20 s, the longest in 0.63 s. That was one run of a debug build on a crowded host. Before, they made 12.
+- **A killed program stays in the lock's line (N181).** `fuse_fsync`, `fuse_cache_write_iter` and `fuse_dio_lock` call `inode_lock`, which no signal ends. The holder's call cannot be made to start again, since `fuse_dev_do_write` refuses `ERESTARTSYS`.
+  That proves it for a holder that must wait: `fsync`, a synchronous write, a truncation. Not tried: answering a plain buffered write before it has its token.
 
 ## Wrong guesses
 - **That N161 was the pause's condition.** The pause was right to expect the call to end. The fill was wrong to go on waiting.

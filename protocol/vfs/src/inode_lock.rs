@@ -88,7 +88,10 @@ impl InodeLock {
     pub fn idle(&self) -> impl Drop {
         self.0.idlers.update(|count| count + 1);
         self.note_change();
-        scopeguard::guard((), |()| self.0.idlers.update(|count| count - 1))
+        scopeguard::guard((), |()| {
+            self.0.idlers.update(|count| count - 1);
+            self.note_change();
+        })
     }
 
     pub fn has_idler(&self) -> bool {

@@ -186,13 +186,14 @@ impl Padding {
                 if self.must_be_seen.get() && self.kernel.has_page(self.vnode, start).await {
                     self.must_be_seen.set(false);
                 }
-                if !self.must_be_seen.get()
+                // One sight is good for one try, which may be given up at any step.
+                if !self.must_be_seen.replace(true)
                     && self.kernel.evict(self.vnode, start - start % PAGE_BYTES..u64::MAX).await
                 {
+                    self.must_be_seen.set(false);
                     self.zeroes.take();
                     return;
                 }
-                self.must_be_seen.set(true);
                 self.host.sleep(EVICTION_PAUSE * tries).await;
             }
         };

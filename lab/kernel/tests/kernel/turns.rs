@@ -347,3 +347,25 @@ fn a_long_direct_write_with_rwf_append_stays_whole() {
         assert!(runs.contains(&(2, 100)) && runs.contains(&(3, LONG)), "torn: {runs:?}");
     });
 }
+
+/// The reader stands still with the last page locked, so the errand that has lowered the size has yet to clear that page.
+#[test]
+fn a_write_waits_for_a_cut_that_would_have_a_fill_refused() {
+    at_each_step(|scene @ &Scene { world, here, there, path, .. }| {
+        there.save(path, [1; 2000]);
+        let reader = scene.open(OpenFlags::default());
+        let writer = here.run(async move |it| it.open(path, flags(AccessMode::WriteOnly)).await.unwrap());
+        // The notice of this leaves a page that has not been filled.
+        there.append(path, [1; 1000]);
+        let (stop, seen) = scene.stop(async move |_| reader.send(0, 1).await);
+        let cut = AttrChange { size: Some(1000), ..AttrChange::default() };
+        let truncated = start_as(there, 0, async move |it| it.set_attr(path, cut).await.unwrap());
+        world.run_for(Duration::from_millis(500));
+        let written = start(here, async move { writer.write(8192, vec![2]).await.and(writer.close().await) });
+        world.run_for(Duration::from_secs(6));
+        drop(stop);
+        assert_eq!(scene.finish(seen), Ok(vec![1]), "a fill was refused");
+        scene.finish(truncated);
+        scene.finish(written).unwrap();
+    });
+}

@@ -5,7 +5,10 @@
 //! pause, since it must not be seen to have gone for another reason.
 
 use std::cell::Cell;
+use std::pin::pin;
 use std::rc::Rc;
+
+use futures::future::select;
 
 use crate::pages::{FilePages, WHOLE_FILE};
 use crate::types::{AccessMode, OpenFlags};
@@ -39,9 +42,9 @@ impl Vfs {
             let _pause = vfs.pause(&pages, || pages.writing.pauses.lock.has_idler()).await;
             let _no_fill_begins = pages.sweep(0..0);
             pages.await_answers(&WHOLE_FILE).await;
-            if pages.writing.pauses.lock.is_still() {
-                pages.padding.evict().await;
-            }
+            // A call that has begun meanwhile may have dropped the page from under a reader.
+            let lock = &pages.writing.pauses.lock;
+            select(pin!(lock.wait_until(|| !lock.is_still())), pin!(pages.padding.evict())).await;
         });
     }
 }

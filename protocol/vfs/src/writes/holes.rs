@@ -295,6 +295,7 @@ impl Vfs {
                 self.host
                     .timeout(PATIENCE, self.until_cleared(pages, &hole))
                     .await
+                    .inspect_err(|_| tracing::warn!(ino = %pages.vnode().ino(), ?asked, "a page was refused, since a hole's caller would clear it"))
                     .or(Err(Error::Interrupted))?;
             }
             return Ok(bytes);
