@@ -71,6 +71,7 @@ One sight is now good for one try, and an eviction ends with its pause. No test 
 ## What is left
 - **K52.** `fuse_set_nowrite` keeps dirty pages until a truncation is answered, so a recall must wait for that, and the answer for the notices. If a call on another machine then needs the writer's token with its lock in hand, one of them must give way.
   The notice does, behind the bar, once a call on that machine has waited for this file's token for 3 s without a break. That happened in 11 of 200 mixes, all with such a truncation. Before Linux 6.16, any `O_RDWR` handle may have dirty pages.
+  `links_hold_up_no_machine_that_edits_the_file` has such truncations too, and allows no such wait. It fails for 2 seeds of the first 64 (31 and 59), though for none of its usual eight.
 - **A recall does without the lock** if that stays in unknown hands for 250 ms while a write-back or a fill here is stuck. Linux does not say what the holder waits for. A cached write that stands still just then can be seen, and not seen again until it goes on (N177).
 - **A thread that stands still with the lock** now holds up other machines for as long as it does, if its machine has the file open `O_RDWR` (S2).
 - **A shared log is slow beside followers on its writers' machines (N182).** Linux drops the last page before a direct append, whoever holds it, and the size must then wait 100 ms for such a reader (W15). Only a page that was evicted first spares that.
