@@ -26,6 +26,7 @@ The test is `accepted_bytes.rs`: every node appends until it is refused, and the
 
 | Share of an even split | Cluster | Nodes whose `fsync` failed |
 |---|---|---|
+| The former rule | 13 stores of 32 MiB; and the cluster of the last row | 12 of 12; nearly all |
 | All | 13 stores of 32 MiB, three seeds | 0 |
 | All | 151 stores of 16 MiB | 69 |
 | A third | The same | 5 |

@@ -1389,6 +1389,7 @@ A model that wrote none of them judged these by reading, as it did those in the 
 | `a_repair_ends_after_a_retirement_and_the_loss_of_the_council` | It may fail only if status says `full`. | Stricter, for K38. | Stricter. |
 | The simulator's `fill_percent` | History within its reserve counts as used. | Saves may now be refused beside it. | **Looser** by the reserve, as the rule on history demands. P14 must say so. |
 | `making_room.rs`, and the last two of `journals.rs` | Carried over from the deleted client. Writes without room are stores to a mapping. | | As strict. K6 is now a limit, and B20 is still open. |
+| `nor_does_it_hold_one_up` | Its mark is off. | K59 no longer shows. | Unjudged |
 
 ## Tests that changed with the fixes of N21, W19, L51 and L12
 Judged in the same way. The first is as strict. The second is narrower, and was accepted only if W19 keeps a row for the copiers that it leaves out.

@@ -6,10 +6,11 @@ Found by a review of the manual and the journal, at `200c5ebe`.
 When old records have filled a shard's room for metadata, a save takes 6 s.
 
 ## Test
-`nor_does_it_hold_one_up`, which is expected to fail.
+`nor_does_it_hold_one_up`.
 
 ## Cause
 The manager reports the shortage after a second. The council then drops the snapshots, the shard trims, and its replicas compact their databases.
 
 ## State
-Open. To drop history before the shard is full, or at the first moment of a shortage, would spare the wait. But it would erase everybody's history for shortages that pass by themselves, which is worse ([K28](K28-a-runaway-job-erases-history.md)). Neither was built.
+It went with [the reserve for history](../history-reserve.md): the slowest save now takes 3.7 s, in each of three seeds. The snapshots go in rounds, so we take it that the first room comes back sooner, but did not trace that.
+To drop history before the shard is full would spare the wait, but would cost history for shortages that pass by themselves.

@@ -10,4 +10,20 @@ So the count was seldom whole for eight seconds, and the saves waited until the 
 ## Fix
 While the count is not whole, the last whole one stands already. A save now goes by that, unless it is 15 s old or this node has never heard one, as after a cold start (`may_garbage_be_hidden` in `log/space.rs`).
 
-A first form also waited if the node had deleted something since that count. Busy nodes always have, and 7 of 100 cramped seeds still failed.
+Test: `a_save_on_full_disks_waits_for_the_count_of_garbage_only_if_the_last_one_is_old`.
+
+`sim --lone-fault 8 --cramped --seed 625848400 --runs 100` covers about 500 seeds. Each row is one run, and other changes lie between them, so the histories differ.
+
+| | Seeds that failed | Spared calls over 3 s | Over 4 s | Refused room |
+|---|---|---|---|---|
+| `0b44131a`, stopped after 300 s | 8 | | | |
+| A first form, which also waited if the node had deleted something since that count. Busy nodes always have. | 7 | 60 | 27 | 1,229 |
+| The fix | 2 | 28 | 7 | 1,299 |
+
+## What is left
+That is about 4 in 1,000 seeds, and so not yet shown to be as good as `200c5ebe`. In 625848411 and 625848688, one call is several saves that each wait for room, for 2 to 4.5 s. The first begins five seconds before its fault.
+That is [B5](B5-long-saves-on-full-disks.md), which stays open.
+
+## Another seed of the same search
+625851297 with `--stragglers 8000` had a rename that was unanswered for 19 s, until the power was cut. It fails only with the client that has since been deleted. Other calls on that node took 3 to 7 s each, behind messages that were held up for up to 8 s,
+and this one needs several in a row. We did not trace it further.

@@ -54,7 +54,7 @@ fn so_can_a_node_that_was_cut_off_while_the_cluster_filled() {
     let (world, ws) = cluster_with_disks(1, 6, 64 * MIB as u64);
     let handle = ws[5].open_with_token(ws[5].save(Ino::ROOT, "scene", Bytes::new()));
     world.isolate(&ws[5].computer);
-    ws[5].run(async move |fs| fs.put(handle, Place::At(0), noise(0, 4 * MIB)).await).unwrap();
+    ws[5].run(async move |fs| fs.put(handle, Place::At(0), noise(0, 7 * MIB)).await).unwrap();
     fill(&world, &ws);
     world.heal();
     world.run_for(crate::cluster::LEASE_ENDS);

@@ -625,3 +625,19 @@ fn a_store_tells_writers_of_the_room_that_its_queue_will_take() {
     let space = rig.nodes[0].computer.run(async move { view.rpc().call(id(1), &Measure, seconds(1)).await });
     assert!(space.unwrap().used_bytes >= 60 * KIB as u64);
 }
+
+/// N176. For seconds after a fault, some shard is always moving.
+#[test]
+fn a_save_on_full_disks_waits_for_the_count_of_garbage_only_if_the_last_one_is_old() {
+    for (age, waits) in [(seconds(1), false), (seconds(30), true)] {
+        let mut rig = Rig::new(5, 0, |_| 8 * MIB);
+        while rig.try_save(256 * KIB).is_ok() {}
+        rig.run_for(seconds(5));
+        rig.nodes[0].view.set_cluster_garbage(Garbage::default());
+        rig.nodes[0].view.set_cluster_garbage(Garbage { shards: 1, ..Garbage::default() });
+        rig.run_for(age);
+        let began = rig.world.now();
+        assert_eq!(rig.try_save(MIB), Err(SaveError::NoSpace));
+        assert_eq!(rig.world.now() - began > seconds(5), waits, "with a count that is {age:?} old");
+    }
+}
