@@ -23,7 +23,7 @@ On some builds, io_uring does not advance a direct handle's position, so each wr
 The guess is wrong for `7.3.0-fc-v892`, which has the setting and not the fault, and a distribution may bring the fault to an older number.
 
 Each node now makes one such write as it starts, to a FUSE file that it serves itself and attaches nowhere (`mount/positions.rs`). If the position is wrong, or the trial cannot be made, only `O_WRONLY` with `O_APPEND` is direct.
-No kernel with the fault was at hand, so that branch has run only in the model, and where the trial failed.
+No kernel with the fault was at hand, so that branch has run only in the model, and on nodes to which io_uring was refused. Debian's 6.1 and 6.12 advance the position.
 
 | Where to try it | Verdict |
 |---|---|
@@ -46,6 +46,8 @@ Beside a program that read the end every 10 ms, 39 of 40 appends took that long.
 | **Evict the page soon after its fill** | Chosen (`vfs/writes/followers.rs`). It needs a pause: a page that has gone is proof only if no direct write can have taken it. |
 
 A write that comes within about a millisecond of the fill still waits, and so does each beside a reader that maps the page or reads it twice.
+
+**Followers elsewhere.** Once all were cached, a recorded run had 102 waits of over 5 s on a shared log, the longest 31 s, against none before. That was N161. With [its cure](inode-lock.md), the same seed had none, and the longest was 2.3 s.
 
 **Memory that cannot be pinned** gives `EFAULT` through any direct handle ([B17](bugs/B17-buffers-that-cannot-be-pinned.md)). Plain reads no longer do, and plain writes through `O_WRONLY` do, as on the mount that went.
 

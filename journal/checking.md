@@ -1758,3 +1758,12 @@ These are beside the three rules that changed on purpose.
 | No call waited over 5 s for a dead machine (P17). | A save in place can, behind [about 7 GiB of its open files](sweep-times.md). The sentence is unchanged. |
 
 Lost with no replacement: that a write is saved if another thread has closed its descriptor, that a clean stop answers the changes which it has begun, that each open descriptor is told of a loss for itself, and that a file with stores shows a block to `tar --sparse`.
+
+## Held writes, where write-only handles are cached
+A save waits for another machine's cached write that stands still. Tests that hold such a write until the save has returned therefore hang on a kernel that fails [the trial of io_uring](cached-or-direct.md). That was seen on nodes to which io_uring was refused.
+
+| Test | Change | Verdict |
+|---|---|---|
+| `overtaken_ring_append.py`, `ring_write_beside_its_twin.py`, `nor_on_a_save_that_overtakes_it_by_any_time`, and half of `overtaken_write_with_flags.py` | They are skipped, and say so, if a write through `O_WRONLY` is seen to leave a page. Elsewhere they are the same. | Unjudged |
+| `UNSEEN_WRITES` in `appends.py` | AIO is no longer excused, as on the former mount. | Unjudged |
+| `writes_beyond_a_share.py full_disk paused` | From `limit` back to `open`. | Unjudged |

@@ -42,13 +42,16 @@ What is left is a store of the very byte that the hole has replaced, into a page
 ## Memory that cannot be pinned (B17)
 `fuse_get_user_pages` fails before any request is sent, so the node never hears of the call. The only cure is a cached handle. For a log that would trade a clean error for strays, and [the rule for handles](cached-or-direct.md) makes the same choice for all write-only ones.
 
-## Waiting writes with nowhere to go (S8)
+## Waiting writes with nowhere to go (S8), which is no limit after all
 The kernel has one queue for the mount. A write's bytes come with its request, and no request can be put back. To get at what lies behind it, the reader must keep those bytes or fail the call.
 With a user's 384 MiB of memory taken and `/var/tmp` full, only the second is left.
 
 The old mount passed `writes_beyond_a_share.py full_disk paused` because nobody read the queue while its node was paused. The keeper could stop reading too, once its sweep has ended.
 But a killed program's `FLUSH` is a forced request, which waits even unread. So one user's threads would keep every other user's killed programs from ending, against P16. The error goes to the user who has gone beyond his share.
 
+**That argument was wrong,** as [its check](limits-checked.md) found. From Linux 6.9, `fuse_resend` puts requests back, and the bytes of a plain `write` can be read again from its caller. Neither has been built, so S8 is open.
+
 ## A lowered `max_background` (H19)
 `fuse_request_queue_background` keeps a fill in the kernel once that many are out, with its pages locked. A sweep goes round only the pages of requests that it has seen, so it waits for a fill that waits for the sweep.
 The mount asks for 65,535. `debugged_punches` has root set it to 1, and passes as `with_the_usual_room` otherwise. The node could write the setting back, but only by overruling root, and only after a hang had begun.
+The check added that programs could use up all 65,535 with reads ahead. That was not run.

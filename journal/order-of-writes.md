@@ -15,6 +15,7 @@ The model of the kernel gave four ways to that. Each has a test in `lab/kernel/t
 
 The third was a surprise: direct handles were expected to end the bug for `O_WRONLY`, and would only have changed its form.
 On real nodes at `0b44131a`, the scenario `once_a_write_has_been_seen_...` fails at once in the second way. Which way the recorder had met was not traced. Random programs in the model met none in eight seeds, so the forced tests carry the weight.
+Two runs of that recorder with the cure, of 237,000 calls, had no such find. But neither had two on `0b44131a`, of 144,000, so they prove nothing of it.
 
 ## Options for the fill
 | Option | Verdict |

@@ -13,7 +13,7 @@ from scenario import *
 RWF_NOAPPEND = 0x20
 MIB = 1 << 20
 # The node may not learn their flags, and so refuses one that is aimed at an end which another machine has just moved.
-UNSEEN_WRITES = ASYNCHRONOUS_WRITES
+UNSEEN_WRITES = [ring_write]
 
 
 def plain_write(descriptor, data, offset, flags=0):
@@ -143,7 +143,7 @@ def nor_on_a_save_that_overtakes_it_by_any_time(a, b, *_):
         (b / "f").stat()
         append(a / "f", b"> one ")
 
-    for write, overtake in itertools.product(HOLDABLE_WRITES, [and_time_passes, and_the_file_is_opened, after_the_file_was_seen_empty]):
+    for write, overtake in itertools.product(HOLDABLE_WRITES * can_be_overtaken(b), [and_time_passes, and_the_file_is_opened, after_the_file_was_seen_empty]):
         (a / "f").write_bytes(b"> ")
         with descriptor(b / "f") as file, ThreadPoolExecutor() as threads, contextlib.ExitStack() as others:
             held = HeldBytes(b"two")

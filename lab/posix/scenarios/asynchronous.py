@@ -6,6 +6,7 @@ import fcntl
 import mmap
 import os
 import struct
+import sys
 
 _libc = ctypes.CDLL(None, use_errno=True)
 _libc.syscall.restype = ctypes.c_long
@@ -46,6 +47,24 @@ class HeldBytes:
         page = ctypes.create_string_buffer(self.data, mmap.PAGESIZE)
         fcntl.ioctl(self.faults, _FAULTS_COPY, struct.pack("5Q", self.address, ctypes.addressof(page), mmap.PAGESIZE, 0, 0))
         os.close(self.faults)
+
+
+def can_be_overtaken(directory):
+    """Whether another machine's save returns beside a write through `O_WRONLY` that is held.
+
+    It waits if that goes through the pages, as it does where the node's trial of io_uring has failed.
+    """
+    path, is_there = f"{directory}/trial", ctypes.create_string_buffer(1)
+    with open(path, "wb", 0) as writer, open(path, "rb", 0) as reader:
+        writer.write(bytes(mmap.PAGESIZE))
+        with mmap.mmap(reader.fileno(), 0, mmap.MAP_PRIVATE) as page:
+            start = ctypes.c_char.from_buffer(page)
+            _checked(_libc.mincore(ctypes.byref(start), ctypes.c_size_t(1), is_there), ctypes.get_errno())
+            del start
+    os.unlink(path)
+    if is_cached := is_there.raw[0] & 1:
+        print("SKIPPED a held write: write-only handles are cached on this kernel", file=sys.stderr)
+    return not is_cached
 
 
 class _Buffer:

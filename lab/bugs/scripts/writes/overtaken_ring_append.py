@@ -33,6 +33,8 @@ def overtaken(cluster, name, flags, erase):
 
 
 def case(cluster):
+    if not asynchronous.can_be_overtaken(cluster.mounts[0]):
+        return False
     appended = overtaken(cluster, "append", os.RWF_APPEND, "entry_reused" in sys.argv)
     plain = [overtaken(cluster, f"plain{erase}", 0, erase) for erase in (False, True)]
     return appended != b"one two new " or not set(plain) <= {b"one two ", b"one new "}

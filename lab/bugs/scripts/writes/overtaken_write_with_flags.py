@@ -12,7 +12,7 @@ from pathlib import Path
 from common import judge, say
 
 sys.path.append(str(Path(__file__).resolve().parents[3] / "posix/scenarios"))
-from asynchronous import HeldBytes, aio_write
+from asynchronous import HeldBytes, aio_write, can_be_overtaken
 
 RWF_NOAPPEND = 0x20
 WAYS = [
@@ -53,8 +53,9 @@ def unsaved(cluster):
 
 def case(cluster):
     outcomes = [(unsaved(cluster), b"one NEW three")]
+    ways = WAYS if can_be_overtaken(cluster.mounts[0]) else [it for it in WAYS if it[0]]
     for write in plain_write, aio_write:
-        for number, (open_flags, flags, expected) in enumerate(WAYS):
+        for number, (open_flags, flags, expected) in enumerate(ways):
             outcomes.append((overtaken(cluster, f"{write.__name__}{number}", write, open_flags, flags), expected))
     say([found for found, _ in outcomes])
     return any(found != expected for found, expected in outcomes)

@@ -11,6 +11,8 @@ import asynchronous
 
 
 def case(cluster):
+    if not asynchronous.can_be_overtaken(cluster.mounts[0]):
+        return False
     here, there = (Path(mount, "table") for mount in cluster.mounts[:2])
     file, ring, held = os.open(here, os.O_WRONLY | os.O_CREAT), asynchronous.LastingRing(1), asynchronous.HeldBytes(b"two ")
     os.write(file, b"one "), os.fsync(file)
