@@ -145,6 +145,7 @@ Its code has been deleted. These entries still say much about Linux.
 - [move-turns.md](move-turns.md): Machines take turns at moving directories, so that no two kernels wait for each other.
 - [kernel-caches.md](kernel-caches.md): The kernel keeps pages, names and attributes under tokens. A model of Linux finds the races.
 - [keeper.md](keeper.md): A small process holds the connection, empties the caches of a silent node, and lets it restart under running programs.
+- [limits-of-mappings.md](limits-of-mappings.md): Each supposed limit of mappings and lapses, checked in Linux's source. Five had cures, among them copies of pages.
 - [sweep-times.md](sweep-times.md): A sweep's time counts mappings, it runs ahead of programs, packs give way to scenes, and a clean stop delays nobody.
 - [new-mount-in-the-simulator.md](new-mount-in-the-simulator.md): The simulator runs either client, and the new mount's rules under the model of Linux.
 - [earlier-figures.md](earlier-figures.md): Figures from before the new mount: beside Gluster and Ceph, growth to 192 nodes, and the studio of 600.

@@ -1610,6 +1610,18 @@ A marked file now gets no free name until an `fsync` has reported it ([why](new-
 | `a_lost_lock_stops_the_changes_of_its_user_and_of_nobody_else` | Now `…its_holder_and_no_other_job_of_its_user`. The sibling must keep its frame and go on, and the holder's reads must fail. | Stricter. It no longer holds the sibling's changes to fail, which was the bug. |
 | `build_during_a_cut.py` | It could not be set up, since a first write needs a token. The job now writes once before the cut. | As strict. |
 
+## Tests of mappings and lapses
+[limits-of-mappings.md](limits-of-mappings.md) has the reasons.
+
+| Test | Change | Verdict |
+|---|---|---|
+| `stores_are_kept_unless_their_page_has_changed` | It is now `…their_bytes_have_changed`. A save to the next byte keeps the store, and one to the same byte drops it. | Unjudged |
+| `pages_behind_many_unanswered_fills_and_dirty_pages_are_not_stale` | It demanded `EIO` for stores beside a save to other bytes. It now demands those stores, and the new bytes from that file's copy too. | Unjudged |
+| The three scenarios of dirty pages in `stores.py` | Brought back, without a pause of 0.5 s for the guard. | Unjudged |
+| The cases of `getcwd`, paths in `/proc`, `FIONREAD` and a new owner on an absent node | `what_linux_gives_unasked_is_old_at_worst_and_comes_right_by_itself` replaces them, for a pause, a cut and a crash. Each answer must be the old or the new one, and become the new with no other call. | Unjudged |
+| `an_unwritten_store_does_not_undo`, `live_stores_beside_one_that_goes`, `written_pages.py`, `stores_undo_saves.py`, `held_copies.py`, `hold_limits.py` and `late_stores` of `aimed.py` | Not tightened yet. They still allow an error for an absent machine's stores, which is now right only without a copy of the page. | Looser than on the former mount |
+| The cases of L41, W4, W5 and W15 that show their bug | Marked as limits. No script has changed. | Unjudged |
+
 ## Tests that changed when writes to other bytes were kept
 These made a loss by having another node write *beside* an absentee's write, which now loses nothing ([why](overtaken-writes.md)).
 

@@ -11,6 +11,7 @@ This lists the timers of `protocol/vfs` and `protocol/fs` by what follows when t
 | A mover's turn, 30 s | It goes on waiting (`long_waits.rs`). |
 | The revocation of a loan, 500 ms | It goes on waiting, unless the errand is asleep on a lock, and so has taken its answer in (`long_waits.rs`). |
 | `df`, for the first sum of the disks, 5 s (`until_space_is_known`) | The call fails ([K26](bugs/K26-df-shows-an-empty-cluster.md)). |
+| For held-back write-backs, 2 s (`collect_write_backs`), and for witnesses, 250 ms | Both go on waiting ([limits-of-mappings.md](limits-of-mappings.md#waits)). |
 | A stop, for the keeper's sweep, 5 s | The lease is not given back ([sweep-times.md](sweep-times.md)). |
 | For the rest of a cached append, 250 ms to 4 s (`finish_append`) | It waits 10 s, and then the call returns a short count ([N155](bugs/N155-a-stall-tears-an-append.md), `steps.rs`). |
 | For the caller of a hole that has raised the size, 250 ms (`await_growth_by_hole`) | A `stat` or a `read` goes on waiting. The limit was for an `lseek`, which has the inode's lock, and now does not wait at all (`holes.rs` in `lab/kernel`). |
@@ -30,10 +31,8 @@ In each, whoever is waited for may be waiting for this very answer, or for ever.
 | `reach_for_save`, 3 s for which a call here waits for the file's token | K52, a limit of Linux ([inode-lock.md](inode-lock.md)). |
 | `pause_under_token`, 250 ms beside a stuck fill or write-back | A cached write that stands still is seen and then not, as in N177. |
 | `await_following`, 100 ms beside a move here | `getcwd` is old after the `rename` has returned (W13). Both changes have been made, so neither can fail, and each kernel keeps the locks that the other's move needs until it is answered. |
-| `collect_write_backs`, 2 s behind a truncation, before Linux 6.16 | The stores come with no token, and can be dropped with an error. |
-| `await_holders` and `Padding::evict`, a second together | A stalled reader gets padding for contents. |
-| `make_way`, 250 ms | Dirty pages show old bytes after another machine's `munmap` or truncation. |
-| `with_witnesses`, 250 ms | Direct input into a dropped page goes unnoticed, as in L13. |
+| `await_holders` and `Padding::evict`, a second together | A stalled reader gets padding for contents. It is [a limit](limits-of-mappings.md#waits), W15. |
+| `make_way`, 250 ms | Dirty pages show old bytes after another machine's `munmap` or truncation. It is [a limit](limits-of-mappings.md#waits), W2. |
 
 ## Harmless
 | Wait | Why |

@@ -130,7 +130,6 @@ Where no keeper is left, the new mount goes on top of the dead one, and at most 
 ## What is left
 - **A `copy_file_range` can get `EPERM`** at the bar. [holes-and-padding.md](holes-and-padding.md) says why, and what had made copies end early.
 - **Sleep.** `before-sleep` is a lapse. A program that then waits for a page cannot be frozen, so by the kernel's source a machine that is busy on larkfs will refuse to sleep. No real sleep was tried.
-- **A sweep that the node's own truncation blocks** cannot finish, if the node has read that request and then frozen (L14).
 
 ## What the operations manual must say at the switch
 | Now | Then |

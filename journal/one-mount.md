@@ -56,7 +56,7 @@ These held a rule that has changed on purpose, either one version for each buffe
 | Other tests | What replaces them |
 |---|---|
 | The scenarios `one_read_of_up_to_1020_kib_sees_one_version` and `getcwd_waits_for_a_node_that_is_away_while_other_calls_go_on` | Those of the two changed rules, in `contract.py`. |
-| `dirty_pages_wait_for_a_paused_node`, `so_do_pages_that_are_being_written`, `so_do_more_pages_than_the_guard_can_lock` | `pages_with_such_writes_show_no_old_byte_meanwhile`, in `contract.py`. |
+| `dirty_pages_wait_for_a_paused_node`, `so_do_pages_that_are_being_written`, `so_do_more_pages_than_the_guard_can_lock` | They are back in `stores.py`, the last as `so_do_thousands_of_pages`. |
 | `writes/rename_elsewhere.py` | It needs a node that drops a killed program's writes, which are now saved. `rename_after_a_crash.py` also has a mark that outlives its node's restart. |
 | `a_guard_that_is_killed_is_replaced`, `no_name_or_attribute_ever_has_a_timeout` | They tested deleted machinery. `keeper.py` strikes the keeper. |
 | `the_new_client_breaks_no_promise` | It had become the same test as `the_first_seeds_break_no_promise`, which has its assertion. |

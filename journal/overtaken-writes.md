@@ -15,7 +15,7 @@ A node that was away with unsaved writes lost all of them if another had changed
 The check costs nothing unless the plain request for a token has been refused.
 
 ## Stores
-The node finds stores by comparing a page with the committed bytes. That is right for every page that no other machine has touched, so stores are checked by whole pages.
+[Copies of pages](limits-of-mappings.md#copies-of-pages) have since made this exact, for the pages that have one. Without, the node finds stores by comparing a page with the committed bytes. That is right for every page that no other machine has touched, so stores are checked by whole pages.
 [N44](bugs/N44-live-mapper-dies-after-a-cut.md) had weighed this, and feared that other pages would be compared with the wrong version. They are, but those are just the pages that the check refuses.
 
 ## What failed
@@ -27,7 +27,7 @@ The node finds stores by comparing a page with the committed bytes. That is righ
 ## What is still dropped, with an error
 | Case | Why |
 |---|---|
-| Stores to a page in which another machine has changed any byte | Linux keeps no copy of a page from before a store, and the node would have to keep one of every page that any `O_RDWR` handle has read. |
+| Stores to a page that has no copy, and in which another machine has changed any byte | The node would have to keep one of every page that any `O_RDWR` handle has read. |
 | A file with both unsaved appends and stores | The appends land further on than the kernel's pages show them. |
 | Half of an append | Its rest could not follow in the same commit. |
 | Writes that find no room | Reads of the file wait for the verdict, and must not wait for room. |

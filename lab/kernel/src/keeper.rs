@@ -85,6 +85,10 @@ impl Keeper for Linux {
         self.keeper.recovered.get() != self.lapses() && !self.keeper.is_bar_refused.get()
     }
 
+    fn is_holding_copies(&self) -> bool {
+        self.is_barred()
+    }
+
     fn allows_timeouts(&self) -> bool {
         true
     }

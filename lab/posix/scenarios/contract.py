@@ -7,7 +7,22 @@ import os
 import random
 
 from actors import Actor
-from scenario import NOBODY, Event, down, equal, fails, finish, main, opened, root_scenario, save, scenario, sh, start
+from scenario import (
+    NOBODY,
+    Event,
+    down,
+    equal,
+    eventually,
+    fails,
+    finish,
+    main,
+    opened,
+    root_scenario,
+    save,
+    scenario,
+    sh,
+    start,
+)
 from versions import shared_numbers
 
 REQUEST_BYTES = 1020 << 10
@@ -245,6 +260,43 @@ def an_absent_machine_gives_no_old_answer_but_those_that_linux_gives_unasked(a, 
     for looker in lookers.values():
         with looker:
             looker.gets(str(b / "new/shot"), "os.getcwd()")
+
+
+@root_scenario
+def what_linux_gives_unasked_is_old_at_worst_and_comes_right_by_itself(a, b, *_):
+    """No program here makes a call that would have Linux ask about the moved directory or the changed files."""
+    for by in *ABSENCES, "kill":
+        sh(f"mkdir -p {by}/old/shot {by}/new; cd {by}/old/shot; printf 123 > f; printf 123 > given", a)
+        old, new = (str(b / by / name / "shot") for name in ("old", "new"))
+        setting = ["import array, termios", "count = array.array('i', [0])"]
+        setting += ["f = os.open('f', O_RDONLY)", "os.read(f, 1)"]
+        looks = {"os.getcwd()": (old, new), "os.readlink('/proc/self/cwd')": (old, new)}
+        looks |= {"os.readlink(f'/proc/self/fd/{f}')": (f"{old}/f", f"{new}/f")}
+        looks |= {"(fcntl.ioctl(f, termios.FIONREAD, count), count[0])[1]": (2, 5)}
+        lookers = {look: Actor(old, *setting, look) for look in looks}
+        with Actor(old, "f = os.open('given', O_RDONLY)", user=NOBODY) as new_owner:
+            with down(1, by=by):
+                sh(f"cd {by}; mv old/shot new; printf 456 >> new/shot/f; chown {NOBODY} new/shot/given", a)
+                new_owner.begins("os.fchmod(f, 0o600)")
+                for look, looker in lookers.items():
+                    looker.begins(look)
+                new_owner.has_answered(1)
+            outcome = new_owner.answer(), (a / by / "new/shot/given").stat().st_mode & 0o777
+            assert outcome in (("EPERM", 0o644), (None, 0o600)), (by, outcome)
+            comes_right(new_owner, "os.fchmod(f, 0o600)", "EPERM", None)
+        for look, looker in lookers.items():
+            with looker:
+                assert (seen := looker.answer()) in looks[look], (by, look, seen)
+                comes_right(looker, look, *looks[look])
+
+
+def comes_right(program, call, old, new):
+    def is_right():
+        program.begins(call)
+        seen = program.answer()
+        assert seen in (old, new), (call, seen)
+        return seen == new
+    eventually(is_right)
 
 
 @scenario

@@ -90,10 +90,8 @@ def pages_behind_many_unanswered_fills_and_dirty_pages_are_not_stale(a, b, *_):
                 save(path, b"22", last)
             copies = [pool.submit(sent, file, last) for file, _, last in ends]
             time.sleep(0.5)
-        # The stores have been overtaken, so that file fails.
-        for call in copies.pop(0).result, map.flush, dirty.close:
-            with fails("EIO"):
-                call()
+        map.flush()
+        equal((a / "dirty").read_bytes()[: -2 : 2 * mmap.PAGESIZE], b"3" * dirty_pages)
         equal([copy.result() for copy in copies], [b"22"] * len(copies))
         equal({fill.result()[-2:] for fill in fills}, {b"22"})
 

@@ -8,9 +8,10 @@ import multiprocessing
 import os
 import struct
 import threading
+import time
 
 from asynchronous import ASYNCHRONOUS_WRITES, aio_write, through_aio
-from scenario import down, equal, finish, main, opened, save, scenario, start
+from scenario import down, equal, eventually, finish, main, opened, root_scenario, save, scenario, start
 
 PAGE, MIB = mmap.PAGESIZE, 1 << 20
 libc = ctypes.CDLL(None, use_errno=True)
@@ -224,6 +225,59 @@ def many_threads_store_to_more_pages_than_the_node_keeps_originals_of(a, b, *_):
     with opened(b / "file") as file:
         for at in range(0, size, 16 * PAGE):
             equal(os.pread(file.fileno(), 8, at), struct.pack("Q", at + 1))
+
+
+def touch_dirty_pages_during_a_pause(a, b, count, is_being_written=False):
+    """The pages are used by the program that stored to them, and by a child that only shares its mapping."""
+    # To set an event would wait for a program that has been stopped.
+    is_ready, is_paused, is_saved = (multiprocessing.RawValue("i") for _ in range(3))
+    last = (count - 1) * PAGE
+
+    def load(pages):
+        eventually(lambda: is_saved.value)
+        equal(bytes(pages[last - PAGE + 100 : last - PAGE + 103]), b"new")
+
+    def store():
+        with opened(a / "file") as file:
+            pages = mapped(file, count * PAGE)
+            pages[0]
+            child = start(load, pages)
+            pages[::PAGE] = b"s" * count
+            is_ready.value = 1
+            if is_being_written:
+                eventually(lambda: is_paused.value)
+                libc.sync_file_range(file.fileno(), ctypes.c_long(0), ctypes.c_long(0), 2)
+            eventually(lambda: is_saved.value)
+            pages[last + 100 : last + 103] = b"ooo"
+            finish(child)
+
+    (b / "file").write_bytes(b"o" * count * PAGE)
+    program = start(store)
+    eventually(lambda: is_ready.value)
+    with down(0, by="pause"):
+        is_paused.value = 1
+        for page in (last - PAGE, last):
+            save(b / "file", b"new", page + 100)
+        is_saved.value = 1
+        time.sleep(0.5)
+    finish(program)
+    found = (b / "file").read_bytes()
+    equal((found[::PAGE], found[last + 100 : last + 103]), (b"s" * count, b"ooo"))
+
+
+@root_scenario
+def dirty_pages_wait_for_a_paused_node(a, b, *_):
+    touch_dirty_pages_during_a_pause(a, b, 50)
+
+
+@root_scenario
+def so_do_pages_that_are_being_written(a, b, *_):
+    touch_dirty_pages_during_a_pause(a, b, 50, is_being_written=True)
+
+
+@root_scenario
+def so_do_thousands_of_pages(a, b, *_):
+    touch_dirty_pages_during_a_pause(a, b, 3000)
 
 
 main()

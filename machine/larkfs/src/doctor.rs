@@ -7,6 +7,7 @@ mod disk;
 mod network;
 
 use std::fmt::Display;
+use std::fs;
 use std::io::{Write, stdout};
 
 use anyhow::Result;
@@ -36,6 +37,8 @@ pub struct Doctor {
 #[serde(rename_all = "lowercase")]
 enum Grade {
     Ok,
+    /// Nothing is wrong, but the operator must know.
+    Note,
     Warning,
     Failure,
 }
@@ -66,6 +69,7 @@ impl Doctor {
     pub fn run(&self) -> Result<Exit> {
         let mut findings = Findings::default();
         check_kernel(&mut findings);
+        check_machine(&mut findings);
         let keys = findings.require("key", key_file::read(&self.node.key_file));
         if keys.is_some() {
             findings.add(
@@ -84,6 +88,7 @@ impl Doctor {
         let line = |Finding { grade, subject, text }: &Finding| {
             let grade = match grade {
                 Grade::Ok => "ok",
+                Grade::Note => "note",
                 Grade::Warning => "warn",
                 Grade::Failure => "FAIL",
             };
@@ -96,8 +101,19 @@ impl Doctor {
         Ok(match findings.0.iter().map(|finding| finding.grade).max() {
             Some(Grade::Failure) => Exit::Critical,
             Some(Grade::Warning) => Exit::Warning,
-            Some(Grade::Ok) | None => Exit::Ok,
+            Some(Grade::Ok | Grade::Note) | None => Exit::Ok,
         })
+    }
+}
+
+/// No setting cures it, so a warning's status would hide real ones for good.
+fn check_machine(findings: &mut Findings) {
+    let read = |path| fs::read_to_string(path).unwrap_or_default();
+    if read("/proc/cpuinfo").split_whitespace().any(|flag| flag == "hypervisor")
+        || !read("/sys/hypervisor/type").is_empty()
+    {
+        let text = "this is a virtual machine: shut it down, and never pause it or restore its memory, or its programs can read old bytes";
+        findings.add(Grade::Note, "machine", text);
     }
 }
 

@@ -198,7 +198,11 @@ impl Keeper for Link {
     }
 
     fn is_barred(&self) -> bool {
-        self.connection.group.is_none() || self.connection.shared.is_barred.load(SeqCst) != 0
+        self.connection.group.is_none() || self.is_holding_copies()
+    }
+
+    fn is_holding_copies(&self) -> bool {
+        self.connection.shared.is_barred.load(SeqCst) != 0
     }
 
     fn sweep_time(&self, cached: Cached) -> Duration {

@@ -34,6 +34,9 @@ pub trait Keeper {
     /// Whether `sendfile` must pass its file's gate. True for a mount that has been allowed to do without a bar.
     fn is_barred(&self) -> bool;
 
+    /// Whether the bar is holding such calls at present, those of errands too.
+    fn is_holding_copies(&self) -> bool;
+
     /// How long it takes at most to drop that.
     fn sweep_time(&self, cached: Cached) -> Duration;
 

@@ -85,6 +85,14 @@ impl Vfs {
         }
     }
 
+    /// The kernel may not have got the answer to a truncation.
+    pub fn doubt_size(&self, vnode: Vnode) {
+        if self.vnodes.get(vnode, |known| known.sizes = 0..=u64::MAX).is_some() {
+            let vfs = self.shared();
+            self.host.spawn(async move { vfs.settle_unasked(vnode).await });
+        }
+    }
+
     pub(crate) fn has_caught_up(&self, pages: &FilePages) -> bool {
         pages.caught_up_at_lapse.get() == self.lapses.keeper.lapses()
     }

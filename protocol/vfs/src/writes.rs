@@ -24,6 +24,7 @@
 mod appends;
 mod closes;
 mod contests;
+mod copies;
 mod cuts;
 mod followers;
 mod holes;
@@ -52,6 +53,8 @@ use scopeguard::ScopeGuard;
 use self::appends::FormerEnds;
 use self::closes::Closes;
 use self::contests::Contest;
+use self::copies::Copies;
+pub(crate) use self::copies::CopyRoom;
 use self::cuts::Cuts;
 use self::followers::Followers;
 pub use self::holes::AllocateMode;
@@ -114,6 +117,7 @@ pub(crate) struct Writing {
     pub uncleared_cut: Cell<Option<u64>>,
     pub order: Order,
     pub originals: Originals,
+    pub copies: Copies,
     pub pauses: Pauses,
     pub queued_fsync: Queued,
     pub queued_touch: Queued,
@@ -323,7 +327,8 @@ impl Vfs {
         let Some(pages) = self.pages.of(vnode) else {
             return Ok(self.client_for(origin, &[], Some(vnode)).await?.setattr(vnode.ino(), set).await?);
         };
-        let (_changing, _no_write_backs) = (pages.begin_change(), Stores::begin_truncation(&pages));
+        let (_changing, _no_write_backs) =
+            (pages.begin_change(), Stores::begin_truncation(&pages, set.size.unwrap_or(0)));
         let notices = pages.notices.get();
         let truncated = async {
             pages.writing.stores.taken().await;

@@ -29,6 +29,10 @@ fn the_doctor_finds_each_mistake_in_the_options() {
         let node = cluster.node(2).unwrap();
         let passes = |(_, printed): (i32, String)| printed.matches("pass both ways").count();
         assert_eq!(passes(examine(cluster, node, &[])), 2, "while its node runs");
+        let is_virtual = fs::read_to_string("/proc/cpuinfo").unwrap().contains(" hypervisor");
+        assert!(
+            !is_virtual || examine(cluster, node, &[]).1.contains("note  machine  this is a virtual machine")
+        );
         node.stop().unwrap();
         assert_eq!(passes(examine(cluster, node, &[])), 2, "in place of its node");
 

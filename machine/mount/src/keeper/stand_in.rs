@@ -1,6 +1,6 @@
 //! What the keeper does with requests during a lapse. It understands no data, so it spools them for the node.
 //!
-//! It answers only its own calls; write-backs that the sweep waits for; calls that keep a killed program from ending; and,
+//! It answers only its own calls; write-backs and truncations that the sweep waits for; calls that keep a killed program from ending; and,
 //! once no node is expected any more, all the rest.
 
 use std::collections::BTreeMap;
@@ -23,7 +23,7 @@ use crate::connection::Connection;
 use crate::linux::caches;
 use crate::patience::{is_forsaken, is_gone};
 use crate::shared::{Holder, Slot};
-use crate::wire::abi::{Attr, AttrOut, HandleIn, LkIn, OpenOut, SetattrIn, op, set};
+use crate::wire::abi::{Attr, AttrOut, HandleIn, LkIn, OpenOut, op};
 use crate::wire::{Reply, Request};
 
 /// A user can have a write waiting for each of thousands of threads. Beyond this they go to the disk.
@@ -75,10 +75,13 @@ impl StandIn<'_> {
         };
         for slot in shared.slots.in_use().filter(|slot| !slot.is_answered()) {
             let Some(request) = slot.request() else { continue };
+            let is_in_the_way = request.is_truncation() && sweep.may_await_truncation(request.vnode());
             if request.is_write_back() {
                 write_backs.push((slot, request));
             } else if shared.is_keepers(request.header.pid) {
                 self.answer_own(slot, &request);
+            } else if is_in_the_way && matches!(slot.holder(), Holder::Node(_)) {
+                self.refuse_for_node(slot, &request);
             } else if slot.holder() != Holder::Spool {
                 continue;
             } else if now() >= shared.refusing_from.get() || closes_own_file(&request) {
@@ -92,9 +95,11 @@ impl StandIn<'_> {
                 && exceeds_share(&request)
             {
                 self.refuse(slot, &request, Errno::NOMEM);
-            } else if looks && is_forsaken(&request) || slot.is_untouched() && is_in_the_way(&request, sweep)
-            {
+            } else if looks && is_forsaken(&request) || slot.is_untouched() && is_in_the_way {
                 self.refuse(slot, &request, Errno::INTR);
+            } else if is_in_the_way {
+                // A node has died with it, and the next would call it in doubt too.
+                self.refuse(slot, &request, Errno::IO);
             }
         }
         self.unspilled_bytes = waiting_bytes.values().sum();
@@ -193,6 +198,12 @@ impl StandIn<'_> {
         }
     }
 
+    /// As the node would, if it ran. It gives the call up once it sees this.
+    fn refuse_for_node(&self, slot: &Slot, request: &Request) {
+        slot.set_answered(request.header.unique);
+        self.connection.device.reply(request.header.unique, Err(Errno::INTR));
+    }
+
     /// False if the node has taken the request.
     fn discard(&self, slot: &Slot, request: &Request) -> bool {
         let Connection { shared, memory, nodes_bell, .. } = self.connection;
@@ -214,10 +225,4 @@ impl StandIn<'_> {
 fn closes_own_file(request: &Request) -> bool {
     matches!(request.header.opcode, op::FLUSH | op::RELEASE | op::RELEASEDIR)
         && request.peek().is_some_and(|HandleIn { fh }| Fh(fh) == Fh::OF_ERRANDS)
-}
-
-fn is_in_the_way(request: &Request, sweep: &Sweep) -> bool {
-    request.header.opcode == op::SETATTR
-        && request.peek().is_some_and(|SetattrIn { valid, .. }| valid & set::SIZE != 0)
-        && sweep.may_await_truncation(request.vnode())
 }

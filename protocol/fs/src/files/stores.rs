@@ -26,6 +26,20 @@ impl StoredPage {
         }
     }
 
+    /// The runs of stored bytes. If there are over `count_max`, one range covers them all.
+    pub fn runs(&self, count_max: usize) -> Vec<Range<usize>> {
+        let (mut runs, mut at) = (Vec::new(), 0);
+        for run in self.marks.chunk_by(|one, next| (*one == 0) == (*next == 0)) {
+            runs.extend((run[0] != 0).then_some(at..at + run.len()));
+            at += run.len();
+        }
+        if runs.len() > count_max {
+            runs[0].end = runs[runs.len() - 1].end;
+            runs.truncate(1);
+        }
+        runs
+    }
+
     fn followed_by(&self, later: &StoredPage) -> StoredPage {
         let len = self.bytes.len().max(later.bytes.len());
         let (mut bytes, mut marks) = (self.bytes.to_vec(), self.marks.to_vec());

@@ -3,9 +3,6 @@
 //! They are kept unless that node has changed their own bytes, which the manager checks as it commits them. The kernel may
 //! go on handing over old dirty pages for a while, so no one check could cover all: each commit has its own. Those commits
 //! use no token. Each has the manager recall the file from the others, as a truncation does.
-//!
-//! Stores are checked by whole pages. They were found by comparing a page with the committed bytes, and in a page that
-//! another node has changed, old bytes would pass for stores.
 
 use std::rc::Rc;
 
@@ -14,7 +11,7 @@ use larkfs_meta::{Refusal, Write};
 
 use super::Writer;
 use crate::Error;
-use crate::files::buffer::Batch;
+use crate::files::buffer::{Batch, Stage};
 use crate::files::{Activity, File};
 
 /// What must go before the batch's writes in such a commit. A call that has yet to return follows every save.
@@ -55,6 +52,11 @@ impl Writer {
             return self.give_up_stranded(file, Refusal::Overtaken.into());
         }
         file.tenure.note_overtaken();
+        // Stores that were merged into whole pages would have all of those bytes checked.
+        for batch in file.buffer.borrow_mut().batches.iter_mut().filter(|it| it.merged.is_some() && !it.sent)
+        {
+            (batch.merged, batch.stage) = (None, Stage::Unmerged);
+        }
     }
 
     pub(super) fn give_up_stranded(&self, file: &File, error: Error) {

@@ -10,7 +10,7 @@ use futures::future::{join_all, try_join_all};
 use larkfs_base::{Bytes, Ino, KIB};
 use larkfs_cache::Location;
 use larkfs_host::{Lane, Work};
-use larkfs_meta::{FILE_BYTES_MAX, InodeView, Refusal, Revocation, WriteMode};
+use larkfs_meta::{FILE_BYTES_MAX, InodeView, Refusal, Revocation, WRITES_PER_COMMIT_MAX, WriteMode};
 
 use super::{EDIT_CHARGE_BYTES_MIN, STUCK_RETRY_PAUSE, Writer};
 use crate::files::buffer::Merged;
@@ -111,7 +111,7 @@ impl Writer {
         let pages = Vec::from_iter(stores.pages);
         self.session.host().charge(Work::Items(pages.len()));
         for _ in 0..FETCHES_MAX {
-            if let Some(merged) = self.merge(file.ino, &pages).await {
+            if let Some(merged) = self.merge(file.ino, &pages, file.tenure.is_overtaken()).await {
                 if let Some(batch) = file.buffer.borrow_mut().batch(number) {
                     batch.merged = Some(merged);
                     self.start_saving(file, batch);
@@ -125,8 +125,9 @@ impl Writer {
         self.session.fence(file, Error::DataLost);
     }
 
-    /// `None` if some of the committed bytes cannot be fetched.
-    async fn merge(&self, ino: Ino, pages: &[Page]) -> Option<Merged> {
+    /// `None` if some of the committed bytes cannot be fetched. The manager checks all that an overtaken commit writes, so that
+    /// has only the stored bytes, as far as it has room to name them.
+    async fn merge(&self, ino: Ino, pages: &[Page], is_overtaken: bool) -> Option<Merged> {
         let end_of = |(offset, page): &Page| offset + page.bytes.len() as u64;
         let runs = Vec::from_iter(pages.chunk_by(|one, next| end_of(one) == next.0).map(<[Page]>::to_vec));
         let (mut plans, mut version, mut window) = (Vec::new(), u64::MAX, None::<Rc<InodeView>>);
@@ -147,11 +148,23 @@ impl Writer {
         let host = self.session.host();
         let fetches = plans.into_iter().map(|plan| plan.fetch(host, &self.cache, Location::MayBeOld));
         let committed = try_join_all(fetches).await.ok()?;
+        let runs_per_page = (WRITES_PER_COMMIT_MAX / pages.len().max(1)).max(1);
         let merge = move || {
-            let edits = runs.into_iter().zip(committed).map(|(run, committed)| {
+            let edits = runs.into_iter().zip(committed).flat_map(|(run, committed)| {
                 let (start, mut bytes) = (run[0].0, committed.pieces().concat());
                 run.iter().for_each(|(at, page)| page.paint(0, &mut bytes[(at - start) as usize..]));
-                Edit::Put(Place::Within(start), Bytes::from(bytes).into())
+                let stored_in = |(at, page): &Page| {
+                    let first = (at - start) as usize;
+                    page.runs(runs_per_page).into_iter().map(move |it| first + it.start..first + it.end)
+                };
+                let parts = match is_overtaken {
+                    true => Vec::from_iter(run.iter().flat_map(stored_in)),
+                    false => Vec::from_iter(std::iter::once(0..bytes.len())),
+                };
+                let bytes = Bytes::from(bytes);
+                parts
+                    .into_iter()
+                    .map(move |it| Edit::Put(Place::Within(start + it.start as u64), bytes.slice(it).into()))
             });
             Merged { edits: edits.collect(), version }
         };

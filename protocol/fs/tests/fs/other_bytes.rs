@@ -146,9 +146,9 @@ fn a_steady_writer_of_other_bytes_does_not_keep_them_waiting() {
 }
 
 #[test]
-fn stores_are_kept_unless_their_page_has_changed() {
+fn stores_are_kept_unless_their_bytes_have_changed() {
     for forgetting_time in [Duration::from_millis(20), 2 * LEASE_ENDS] {
-        for (at, first, outcome) in [(2 * PAGE, b's', Ok(())), (9, b'o', LOST)] {
+        for (at, first, outcome) in [(2 * PAGE, b's', Ok(())), (1, b's', Ok(())), (0, b'N', LOST)] {
             let image = Image::new(11, 8 * PAGE, Access::ReadWrite);
             image.write(5 * PAGE, "L");
             image.ws[4].kernel.store(image.ino, |bytes| bytes[0] = b's');
@@ -158,6 +158,22 @@ fn stores_are_kept_unless_their_page_has_changed() {
             assert_eq!((contents[0], contents[at], synced), (first, b'N', outcome));
             assert!(synced.is_err() || contents[5 * PAGE] == b'L');
         }
+    }
+}
+
+/// A commit can name only so many runs, so each page's are then checked as one.
+#[test]
+fn so_they_are_in_thousands_of_pages() {
+    const PAGES: usize = 5000;
+    for (at, outcome) in [(4000 * PAGE + 9, Ok(())), (4000 * PAGE + 4, LOST)] {
+        let image = Image::new(13, PAGES * PAGE, Access::ReadWrite);
+        let store =
+            |bytes: &mut [u8]| bytes.chunks_mut(PAGE).for_each(|page| page[..5].copy_from_slice(b"sosos"));
+        image.ws[4].kernel.store(image.ino, store);
+        image.meanwhile_write(at, "N");
+        let (contents, synced) = image.end();
+        assert_eq!((contents[at], synced), (b'N', outcome));
+        assert!(synced.is_err() || contents.chunks(PAGE).all(|page| page.starts_with(b"sosos")));
     }
 }
 

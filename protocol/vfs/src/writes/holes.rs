@@ -149,7 +149,7 @@ impl Vfs {
         self.note_growth(vnode, if how.grow { range.end } else { 0 });
         if let Some(hole) = ScopeGuard::into_inner(failed) {
             hole.is_answered.set(true);
-            pages.writing.witnesses.forget(&hole.bytes);
+            pages.note_unseen_change(&hole.bytes);
             // Its request has the inode's lock, and so ends the clearing.
             drop(self.kernel.touch(ErrandId::OTHER, vnode));
         }

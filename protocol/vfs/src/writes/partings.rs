@@ -40,6 +40,8 @@ impl Vfs {
             self.host.meters().add("mount_pages_pinned", 1);
             self.drop_round_dirty_pages(&pages).await;
             self.hide(pages.vnode(), writing.stores.unanswered()).await;
+            // The other machine's change may be a truncation, which clears the rest of the last page.
+            writing.copies.forget(&WHOLE_FILE);
             writing.originals.pin(&self.client, pages.vnode().ino()).await
         };
         select(swept, pin!(has_gone_round)).await;

@@ -7,15 +7,16 @@
 use std::cell::{Cell, RefCell};
 use std::collections::{BTreeMap, VecDeque};
 use std::ops::Range;
+use std::pin::pin;
 use std::rc::Rc;
 use std::time::Duration;
 
 use crc_fast::crc32_iscsi;
+use futures::future::{Either, select};
 
 use super::Turns;
 use crate::kernel::KeptPages;
-use crate::pages::{FilePages, PAGE_BYTES};
-use crate::settling::PATIENCE;
+use crate::pages::{FilePages, PAGE_BYTES, STUCK_AFTER};
 use crate::vfs::Vfs;
 
 /// Of each sweep, the last so many. A read goes from the start of its buffer to the end.
@@ -55,7 +56,6 @@ impl Witnesses {
         self.written.borrow_mut().extract_if(bytes.clone(), |_, _| true).for_each(drop);
     }
 
-    /// The kernel changes these bytes of its pages without making them dirty.
     pub(super) fn forget(&self, bytes: &Range<u64>) {
         let pages = bytes.start - bytes.start % PAGE_BYTES..bytes.end;
         let (mut written, mut dropped) = (self.written.borrow_mut(), self.dropped.borrow_mut());
@@ -70,20 +70,20 @@ impl Vfs {
     pub(super) async fn with_witnesses(&self, pages: &Rc<FilePages>, sweep: impl Future<Output = ()>) {
         let (witnesses, vnode) = (&pages.writing.witnesses, pages.vnode());
         let (turn, sweeps) = (witnesses.turn.take().await, witnesses.sweeps.get());
+        // The keeper drops the pages then, and its bar could hold the splice until this sweep had ended.
+        let is_too_late = || self.lapses.deadline().is_none() || self.lapses.keeper.is_holding_copies();
         let call = async {
             // Or the sweep would write them one at a time.
             self.kernel.write_pages(vnode, false).await;
             self.kernel.catch_up().await;
-            let offsets = Vec::from_iter(witnesses.written.borrow().keys().copied());
-            if !offsets.is_empty() && witnesses.called.borrow().is_none() && self.lapses.deadline().is_some()
-            {
-                witnesses.are_being_called.set(true);
-                scopeguard::defer!(witnesses.are_being_called.set(false));
-                let kept = self.kernel.keep_pages(vnode, offsets).await;
+            if witnesses.called.borrow().is_none() && !is_too_late() {
+                let kept = self.call_witnesses(pages).await;
                 witnesses.called.replace(kept.filter(|_| witnesses.sweeps.get() == sweeps));
             }
         };
-        let _or_there_are_none = self.host.timeout(PATIENCE, call).await;
+        // No page is written back during a truncation, which may be waiting for this sweep, and which dismisses all witnesses.
+        let is_in_vain = || is_too_late() || pages.writing.stores.are_held_back();
+        select(pin!(call), pin!(self.look_until(is_in_vain))).await;
         drop(turn);
         sweep.await;
         if witnesses.sweeps.get() != sweeps {
@@ -104,6 +104,36 @@ impl Vfs {
                     pages.writing.witnesses.dropped.borrow_mut().retain(|(it, _)| !Rc::ptr_eq(it, &this));
                 }
             });
+        }
+    }
+
+    /// Leaves out the pages that Linux has reclaimed, and that a request has locked anew. That may be waiting for this sweep.
+    async fn call_witnesses(&self, pages: &FilePages) -> Option<Rc<dyn KeptPages>> {
+        let witnesses = &pages.writing.witnesses;
+        let is_free =
+            |&at: &u64| witnesses.written.borrow().contains_key(&at) && !pages.is_filling(&(at..at + 1));
+        witnesses.are_being_called.set(true);
+        scopeguard::defer!(witnesses.are_being_called.set(false));
+        loop {
+            let offsets = Vec::from_iter(witnesses.written.borrow().keys().copied().filter(is_free));
+            if offsets.is_empty() {
+                return None;
+            }
+            let one_is_locked = pin!(self.look_until(|| !offsets.iter().all(is_free)));
+            if let Either::Left((kept, _)) =
+                select(self.kernel.keep_pages(pages.vnode(), offsets.clone()), one_is_locked).await
+            {
+                return kept;
+            }
+        }
+    }
+
+    async fn look_until(&self, is_so: impl Fn() -> bool) {
+        loop {
+            self.host.sleep(STUCK_AFTER).await;
+            if is_so() {
+                return;
+            }
         }
     }
 
