@@ -1609,6 +1609,8 @@ A marked file now gets no free name until an `fsync` has reported it ([why](new-
 | `move_that_copies.py`, `trial_mount_publishes_a_part.py`, `handoffs` in `aimed.py`, and the dead writer's scenario in `contract.py` | The directory must move, and the file must be refused a new name. | As strict, for the changed rule on directories. |
 | `a_lost_lock_stops_the_changes_of_its_user_and_of_nobody_else` | Now `…its_holder_and_no_other_job_of_its_user`. The sibling must keep its frame and go on, and the holder's reads must fail. | Stricter. It no longer holds the sibling's changes to fail, which was the bug. |
 | `build_during_a_cut.py` | It could not be set up, since a first write needs a token. The job now writes once before the cut. | As strict. |
+| `morning_after.py` | The dead machine's log is rotated only after `sync`, and its directory must move. | Unjudged |
+| `half_a_frame.py`, `lost_lock_with_rival.py`, `rename_after_a_crash.py` | They have their forms for 0b44131a's default mount again, which demand that a free name is refused. | Unjudged |
 
 ## Tests of mappings and lapses
 [limits-of-mappings.md](limits-of-mappings.md) has the reasons.

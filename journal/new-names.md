@@ -25,12 +25,14 @@ To refuse the part's `open` would need no signs. But then nobody could read a de
 A program that copies without trying a `rename` is a reader like any other.
 
 ## The loser of two equal renames (N28)
-Linux says `EEXIST` by itself if the second lookup of a `RENAME_NOREPLACE` finds anything. To call the name absent is always safe there, since the manager then judges. For the *first* lookup it would be a wrong `ENOENT`, and no request says which is which.
+Linux says `EEXIST` by itself if the second lookup of a `RENAME_NOREPLACE` finds anything. If the name is called absent, the manager judges instead. For the *first* lookup it would be a wrong `ENOENT`, and no request says which is which.
 
 | Option | Verdict |
 |---|---|
 | Go by the thread's previous lookup | That may be from an earlier call. |
 | `ESTALE`, for a second try | The kernel's own repeat of a lookup cannot be told from that try. |
-| **Read the new path from the caller's memory, and walk to its directory** | Chosen (`mount/linux/claims.rs`). It happens only when a `rename` finds a file that has just moved. |
+| **Read the paths from the caller's memory, and walk to their directories** | Chosen (`mount/linux/claims.rs`). It happens only when a `rename` finds a file that has just moved. |
+
+**Wrong guess.** That this is always safe for the second lookup. With the name absent, Linux goes on to checks that come after `EEXIST`, and the differential test got `EINVAL` and `ENOENT` in 2 seeds of 12. So the old name must have gone too.
 
 If that walk needs a lock of the caller's, it is given up after 2 s, and the call fails as before.

@@ -265,7 +265,7 @@ impl Kernel for Linux {
         ready(Some(Lineage { processes: vec![thread], ..Lineage::default() })).boxed_local()
     }
 
-    fn claim_of(&self, origin: Origin) -> Finished<Option<(Vnode, Name)>> {
+    fn claim_of(&self, origin: Origin) -> Finished<Option<[(Vnode, Name); 2]>> {
         ready(self.claims.borrow().get(&origin.thread).cloned()).boxed_local()
     }
 

@@ -48,8 +48,8 @@ pub struct Linux {
     pub(crate) rename_lock: RwLock,
     /// Each `FORGET` that has yet to be sent.
     pub(crate) forgets: Rc<RefCell<Vec<(Vnode, u64)>>>,
-    /// The new names of the threads that are in a `rename` which may replace nothing.
-    pub(crate) claims: RefCell<BTreeMap<u32, (Vnode, larkfs_fs::Name)>>,
+    /// The old and new names of the threads that are in a `rename` which may replace nothing.
+    pub(crate) claims: RefCell<BTreeMap<u32, [(Vnode, larkfs_fs::Name); 2]>>,
     pub(crate) errands_at_locks: RefCell<Vec<ErrandId>>,
     pub(crate) system_calls: RefCell<BTreeMap<u32, SystemCall>>,
     pub(crate) keeper: KeeperState,

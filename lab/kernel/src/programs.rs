@@ -346,7 +346,9 @@ pub(crate) async fn rename(
     let is_within = |below: &Rc<Inode>, above| below.ancestry().any(|it| Rc::ptr_eq(&it, above));
     let claims = &thread.linux.claims;
     if mode == RenameMode::NoReplace {
-        claims.borrow_mut().insert(thread.origin.thread, (new_dir.vnode, new_name.clone()));
+        claims
+            .borrow_mut()
+            .insert(thread.origin.thread, [(dir.vnode, name.clone()), (new_dir.vnode, new_name.clone())]);
     }
     scopeguard::defer!(drop(claims.borrow_mut().remove(&thread.origin.thread)));
     let mut locks = Vec::new();

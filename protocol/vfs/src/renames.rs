@@ -176,13 +176,15 @@ impl Vfs {
         false
     }
 
-    /// Whether this is the new name of a `rename` that may replace nothing. If the caller's own source has been moved here
-    /// since it was found, Linux would say `EEXIST`, though the two names never existed at once. So the name is said to be
+    /// Whether this is the new name of a `rename` that may replace nothing, and whose source has gone since it was found.
+    /// If that has been moved here, Linux would say `EEXIST`, though the two names never existed at once. So the name is said to be
     /// absent, and the manager judges.
     pub(crate) async fn is_to_be_claimed(&self, origin: Origin, place: &Place) -> bool {
         // The errand walks a path, and may need a lock that the caller has.
         let claim = self.host.timeout(CLAIM_LOOK_TIME_MAX, self.kernel.claim_of(origin)).await;
-        claim.ok().flatten().is_some_and(|(dir, name)| (dir.ino(), &name) == (place.dir.ino(), &place.name))
+        let Ok(Some([(dir, name), (new_dir, new_name)])) = claim else { return false };
+        (new_dir.ino(), &new_name) == (place.dir.ino(), &place.name)
+            && matches!(self.client.lookup(dir.ino(), name.as_bytes()).await, Ok(None))
     }
 
     pub(crate) fn is_double(&self, vnode: Vnode) -> bool {

@@ -9,8 +9,6 @@ from common import judge, say
 
 def case(c):
     there = Path(c.mounts[0])
-    # Only a move that replaces a file is refused.
-    (there / "frame").write_bytes(b"yesterday")
     fd = os.open(f"{c.mounts[4]}/draft", os.O_WRONLY | os.O_CREAT)
     os.write(fd, b"first half"), os.fsync(fd), os.write(fd, b", second half")
     c.processes[4].send_signal(signal.SIGSTOP)

@@ -38,7 +38,7 @@ def case(cluster):
         if (there / name).read_bytes():
             say(f"{name}: the write was saved before the pause")
             continue
-        failed["rename"] = all(fails(os.rename, here / name, here / new) for new in ["scene"] * 3)
+        failed["rename"] = all(fails(os.rename, here / name, here / new) for new in ["scene", "other", "other"])
         failed["fsync"] = failed["rename"] and fails(os.fsync, os.open(here / name, os.O_RDONLY))
         say(f"{name}: failed: {failed}")
         is_bug |= not all(failed.values())

@@ -33,8 +33,8 @@ def case(cluster):
     cluster.processes[4].send_signal(signal.SIGKILL)
     [(program.kill(), program.wait()) for program in programs]
     commands = ["echo again > killed/job && touch scene && mv killed/job scene"]
-    commands += ["mv killed/log killed/log.1", "! mv killed/log.1 scene", "! sync killed/log.1 && ! mv killed/log.1 scene && touch killed/log.1 && mv killed/log.1 scene"]
-    commands += ["mv killed old", "! mv old/mapped scene", f"grep -q 'replaces no other.*mapped' {cluster.home}/0.log"]
+    commands += ["! mv killed/log killed/log.1", "! sync killed/log && mv killed/log killed/log.1", "! mv killed/log.1 scene && touch killed/log.1 && mv killed/log.1 scene"]
+    commands += ["mv killed old", "! mv old/mapped scene", f"grep -q 'gets no new name.*mapped' {cluster.home}/0.log"]
     commands += [f"sync stopped/{name} && mv stopped/{name} scene" for name in ("log", "job", "mapped")]
     outcomes = {command: run("sh", "-c", command, cwd=top) for command in commands}
     failures = {command: output for command, (status, output) in outcomes.items() if status != 0}

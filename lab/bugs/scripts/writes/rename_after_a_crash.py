@@ -21,7 +21,6 @@ def case(cluster):
     os.write(new, b"first half"), os.fsync(new), os.write(new, b"second half")
     cluster.processes[4].send_signal(signal.SIGKILL)
     refused = [run("mv", there / "new", there / "scene")[0] == 1, run("ln", there / "new", there / "linked")[0] == 1]
-    refused[1] = not refused[1] and run("mv", there / "linked", there / "scene")[0] == 1
     cluster.stop(4)
     cluster.start(4)
     assert cluster.wait(lambda: cluster.is_mounted(4))
