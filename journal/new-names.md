@@ -15,6 +15,7 @@ The check is a step of the transaction, in the file's own shard, so it costs no 
 ## What it uncovered
 A job that was run again in place, just after its first machine had died, never mended its file. Its `open` came before the end of that lease, and so did not count as an opening after the loss.
 That had shown only in a `rename` over another file. An `open` for writing now waits for the holder of the Write token to answer or to lose its lease, as the job's first write would.
+If that machine was the file's manager too, the `open` waits for the new manager's roll call; `second_run_through_a_mapping.py` showed that.
 A writer with a sick link still answers, so its second run needs an `fsync` or an emptying. To have the writer save at the `open` would cure that, but a slow writer would then hold up every `open` (N123).
 
 ## Copies (W19)

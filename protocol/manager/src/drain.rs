@@ -73,6 +73,14 @@ impl Manager {
         opener: LeaseId,
         may_write: bool,
     ) -> Result<(), Redirect> {
+        // A new manager has yet to hear which of the file's writers are alive, and what they hold.
+        if may_write
+            && !self.roll_called.get()
+            && self.tip(|state| state.marks(ino).any(|it| it != opener)).await
+        {
+            self.unblocked.wait_until(|| self.roll_called.get()).await;
+            self.strike_off_absentees().await?;
+        }
         let mut holders = self.lingering.others(ino, opener);
         // Nothing tells which of two nodes' dirty pages is the older, so the opener's stores must meet none. A writer's are
         // saved when the opener's first fill recalls it.

@@ -439,6 +439,19 @@ fn nor_does_one_that_goes_on_in_place() {
     assert_eq!([job.fsync(2, again), job.rename("new", "scene")], [Ok(()); 2]);
 }
 
+/// L28.
+#[test]
+fn even_if_its_first_machine_was_the_files_manager() {
+    let (world, ws) = cluster(30, 7);
+    let [ino, _] = ["new", "scene"].map(|name| ws[0].save(ROOT, name, "old".into()));
+    let (first, others) = crate::cluster::manager_and_others(&ws, ino);
+    first.map(ino);
+    world.isolate(&first.computer);
+    let again = others[0].open(ino, Access::Write);
+    others[0].write(again, Place::At(0), "new").and(others[0].close(again)).unwrap();
+    assert_eq!(others[0].rename("new", "scene"), Ok(()));
+}
+
 #[test]
 fn a_file_can_be_replaced_whatever_has_become_of_its_writer() {
     let job = Job::new(11);
