@@ -1611,6 +1611,7 @@ A marked file now gets no free name until an `fsync` has reported it ([why](new-
 | `build_during_a_cut.py` | It could not be set up, since a first write needs a token. The job now writes once before the cut. | As strict. |
 | `morning_after.py` | The dead machine's log is rotated only after `sync`, and its directory must move. | Unjudged |
 | `half_a_frame.py`, `lost_lock_with_rival.py`, `rename_after_a_crash.py` | They have their forms for 0b44131a's default mount again, which demand that a free name is refused. | Unjudged |
+| `make_beside_a_save.py tar` | Every read now has the writer save, after `tar` has taken the old times. So its first run may warn that the file has changed. The second must still succeed and have the save. To save at the `open` would end the warning, and was not tried. | Unjudged |
 
 ## Tests of mappings and lapses
 [limits-of-mappings.md](limits-of-mappings.md) has the reasons.

@@ -21,7 +21,9 @@ def case(c):
 
     def use(number):
         words = ["make", "-C", other] if TOOL == "make" else ["tar", "-g", c.home / "state", "-cf", c.home / f"{number}.tar", "-C", other, "."]
-        assert run(*words)[0] == 0
+        # The first run's read has the write saved, which `tar` rightly notices.
+        outcome = run(*words)
+        assert outcome[0] == 0 or (number, *outcome) == (0, 1, "tar: ./scene: file changed as we read it"), outcome
 
     # A child that this process starts would close the descriptor, and so save the file.
     (is_written, written), (may_close, close) = os.pipe(), os.pipe()
