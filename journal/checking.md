@@ -1707,8 +1707,7 @@ An independent record of 128,951 calls under 88 faults showed no silent loss. It
 | `node_runs_on_through_a_restore.py` | The fifth node must wait, and `--keep` must bring back every save. `undone` no longer demands that all mount with no command. The restored nodes make one save, so that they have gone on. | Stricter for the saves. `undone` was open, and now allows a command although all five have one history again. |
 | `a_snapshot_of_the_last_half_second_waits_however_long_for_the_nodes_that_can_tell` | It is a limit, no longer a race, and tries three seeds in place of one. | The same: neither mark can fail. |
 | `early_snapshots.py`, both cases | They were marked as races of L18, and are now `fixed`. | Stricter. |
-| `two_futures_of_one_shard_share_no_inode_number_whatever_is_drawn` | It is the same, and marked as a limit: it has no council. A new test has one. | **Not accepted.** A cure is known, so it is [no limit](limits-checked.md). |
-| The check of leases after every event, in `simulated/studio.rs` | It judged each lease by the map with the highest version, even if a council of old disks had written that. Allotments let such a council outrun the real one, and two tests of `early_backups.rs` failed. A lease is no longer judged by a fork that has forgotten it. | The old one was wrong. The new one is **looser** than it need be: while a fork has the highest version, no map judges the real leases. Judge each by the newest map of its own line. |
+| The check of leases after every event, in `simulated/studio.rs` | It judged each lease by the map with the highest version, even if a council of old disks had written that. Allotments let such a council outrun the real one, and two tests of `early_backups.rs` failed. Each lease is now judged by the newest map that has not been rolled back from its holder's. A first form, which left such leases unjudged, was found to be looser than needed. | The old one was wrong. The new one is **looser** than it need be: while a fork has the highest version, no map judges the real leases. Judge each by the newest map of its own line. |
 
 ## Waits for the inode's lock
 | Test | Change | Verdict |

@@ -74,6 +74,10 @@ That run kept no logs, so the cause is inferred. The script fails in the same wo
 Now a confirmed run takes its census again every second, for up to 45 s, while any node is awaited. Nothing is frozen meanwhile, and it ends at once if the council comes back.
 Test: `the_command_waits_for_machines_that_are_still_starting`. The cost (reasoned): the refusal for a machine that really is off comes 45 s later. A dry run still names it at once. No format changes.
 
+**A machine that joined during the command.** On a very busy host, `operations/lost_shards.py` failed once more. The nodes' logs show why: a machine with a new image was admitted between the two censuses, by a council that was then frozen before it could give up the old disk.
+The machine no longer answered as empty, so its old node was awaited, in every further attempt, until the frozen nodes restarted. A node that has joined since at the same address and under the same name now counts as an empty disk does.
+Test: `a_machine_that_has_just_joined_with_a_new_image_is_not_awaited`.
+
 ## Several commands at once
 A run that had frozen some nodes and then failed left them frozen for two minutes. And a frozen seat still answered its own renewals, so the next run heard a council and did nothing.
 Now a frozen node restarts after 8 s without word from the run, and never counts as hearing a council. A run that is interrupted tries again by itself, up to five times.
