@@ -173,6 +173,9 @@ def a_lost_lock_stops_new_descriptors_and_child_processes_too(a, b, *_):
         with opened(here) as again:
             with fails("EIO"):
                 again.write(b"stale")
+            if family is fcntl.lockf:
+                with fails("EIO"):
+                    again.read()
         equal(there.read_text(), "fresh")
         with fails("EIO"):
             file.close()
