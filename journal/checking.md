@@ -1387,9 +1387,9 @@ A model that wrote none of them judged these by reading, as it did those in the 
 | `a_machine_can_read_its_own_unsaved_appends_on_a_full_cluster`, `no_read_on_a_full_cluster_shows_an_append_at_a_place_that_it_does_not_get`, `seeking_data_works_on_a_full_cluster_behind_unsaved_writes`, `a_live_program_loses_nothing_with_one_that_has_closed_the_file_on_a_full_cluster` | The node is given a false figure for the free room before it writes. The assertions are the same. | They need accepted writes without room, and `write` now refuses those. | As strict. The old way to that state was N21 itself. |
 | `thousands_of_files_are_all_held_back_while_their_writer_is_away_and_all_saved_when_it_returns` | Disks of 2 GiB for 1 GiB. | It fills the whole buffer while it is cut off, and its share was 121 MiB of 128. | Accepted: the same files and assertions. A node that is cut off now takes less on small disks, as the rule on room demands. |
 | `a_repair_ends_after_a_retirement_and_the_loss_of_the_council` | It may fail only if status says `full`. | Stricter, for K38. | Stricter. |
-| The simulator's `fill_percent` | History within its reserve counts as used. | Saves may now be refused beside it. | **Looser** by the reserve, as the rule on history demands. P14 must say so. |
+| The simulator's `fill_percent` | History within its reserve counts as used. | Saves may now be refused beside it. | **Looser** by the reserve, as the rule on history demands. P14 says so. |
 | `making_room.rs`, and the last two of `journals.rs` | Carried over from the deleted client. Writes without room are stores to a mapping. | | As strict. K6 is now a limit, and B20 is still open. |
-| `nor_does_it_hold_one_up` | Its mark is off. | K59 no longer shows. | Unjudged |
+| `nor_does_it_hold_one_up` | Its mark is off. | K59 no longer shows. | Stricter. |
 
 ## Tests that changed with the fixes of N21, W19, L51 and L12
 Judged in the same way. The first is as strict. The second is narrower, and was accepted only if W19 keeps a row for the copiers that it leaves out.
@@ -1609,21 +1609,21 @@ A marked file now gets no free name until an `fsync` has reported it ([why](new-
 | `move_that_copies.py`, `trial_mount_publishes_a_part.py`, `handoffs` in `aimed.py`, and the dead writer's scenario in `contract.py` | The directory must move, and the file must be refused a new name. | As strict, for the changed rule on directories. |
 | `a_lost_lock_stops_the_changes_of_its_user_and_of_nobody_else` | Now `…its_holder_and_no_other_job_of_its_user`. The sibling must keep its frame and go on, and the holder's reads must fail. | Stricter. It no longer holds the sibling's changes to fail, which was the bug. |
 | `build_during_a_cut.py` | It could not be set up, since a first write needs a token. The job now writes once before the cut. | As strict. |
-| `morning_after.py` | The dead machine's log is rotated only after `sync`, and its directory must move. | Unjudged |
-| `half_a_frame.py`, `lost_lock_with_rival.py`, `rename_after_a_crash.py` | They have their forms for 0b44131a's default mount again, which demand that a free name is refused. | Unjudged |
-| `make_beside_a_save.py tar` | Every read now has the writer save, after `tar` has taken the old times. So its first run may warn that the file has changed. The second must still succeed and have the save. To save at the `open` would end the warning, and was not tried. | Unjudged |
+| `morning_after.py` | The dead machine's log is rotated only after `sync`, and its directory must move. | As strict, for the changed rule on directories. |
+| `half_a_frame.py`, `lost_lock_with_rival.py`, `rename_after_a_crash.py` | They have their forms for 0b44131a's default mount again, which demand that a free name is refused. | As strict as they were. |
+| `make_beside_a_save.py tar` | Every read now has the writer save, after `tar` has taken the old times. So its first run may warn that the file has changed. The second must still succeed and have the save. To save at the `open` would end the warning, and was not tried. | **Not accepted.** The old test was right: the write comes before `tar`, and a local disk gives no warning. Keep the strict form as an open case, or save at the `open`. |
 
 ## Tests of mappings and lapses
 [limits-of-mappings.md](limits-of-mappings.md) has the reasons.
 
 | Test | Change | Verdict |
 |---|---|---|
-| `stores_are_kept_unless_their_page_has_changed` | It is now `…their_bytes_have_changed`. A save to the next byte keeps the store, and one to the same byte drops it. | Unjudged |
-| `pages_behind_many_unanswered_fills_and_dirty_pages_are_not_stale` | It demanded `EIO` for stores beside a save to other bytes. It now demands those stores, and the new bytes from that file's copy too. | Unjudged |
-| The three scenarios of dirty pages in `stores.py` | Brought back, without a pause of 0.5 s for the guard. | Unjudged |
-| The cases of `getcwd`, paths in `/proc`, `FIONREAD` and a new owner on an absent node | `what_linux_gives_unasked_is_old_at_worst_and_comes_right_by_itself` replaces them, for a pause, a cut and a crash. Each answer must be the old or the new one, and become the new with no other call. | Unjudged |
+| `stores_are_kept_unless_their_page_has_changed` | It is now `…their_bytes_have_changed`. A save to the next byte keeps the store, and one to the same byte drops it. | Stricter. |
+| `pages_behind_many_unanswered_fills_and_dirty_pages_are_not_stale` | It demanded `EIO` for stores beside a save to other bytes. It now demands those stores, and the new bytes from that file's copy too. | Stricter. |
+| The three scenarios of dirty pages in `stores.py` | Brought back, without a pause of 0.5 s for the guard. | As strict as they were. |
+| The cases of `getcwd`, paths in `/proc`, `FIONREAD` and a new owner on an absent node | `what_linux_gives_unasked_is_old_at_worst_and_comes_right_by_itself` replaces them, for a pause, a cut and a crash. Each answer must be the old or the new one, and become the new with no other call. | As strict, for the changed rule. A node that is away with its keeper is no longer tried. |
 | `an_unwritten_store_does_not_undo`, `live_stores_beside_one_that_goes`, `written_pages.py`, `stores_undo_saves.py`, `held_copies.py`, `hold_limits.py` and `late_stores` of `aimed.py` | Not tightened yet. They still allow an error for an absent machine's stores, which is now right only without a copy of the page. | Looser than on the former mount |
-| The cases of L41, W4, W5 and W15 that show their bug | Marked as limits. No script has changed. | Unjudged |
+| The cases of L41, W4, W5 and W15 that show their bug | Marked as limits. No script has changed. | Accepted. None was `fixed`, and [their arguments hold](limits-checked.md), W15's in part. |
 
 ## Tests that changed when writes to other bytes were kept
 These made a loss by having another node write *beside* an absentee's write, which now loses nothing ([why](overtaken-writes.md)).
@@ -1707,7 +1707,7 @@ An independent record of 128,951 calls under 88 faults showed no silent loss. It
 | `node_runs_on_through_a_restore.py` | The fifth node must wait, and `--keep` must bring back every save. `undone` no longer demands that all mount with no command. The restored nodes make one save, so that they have gone on. | Stricter for the saves. `undone` was open, and now allows a command although all five have one history again. |
 | `a_snapshot_of_the_last_half_second_waits_however_long_for_the_nodes_that_can_tell` | It is a limit, no longer a race, and tries three seeds in place of one. | The same: neither mark can fail. |
 | `early_snapshots.py`, both cases | They were marked as races of L18, and are now `fixed`. | Stricter. |
-| The check of leases after every event, in `simulated/studio.rs` | It judged each lease by the map with the highest version, even if a council of old disks had written that. Allotments let such a council outrun the real one, and two tests of `early_backups.rs` failed. Each lease is now judged by the newest map that has not been rolled back from its holder's. A first form, which left such leases unjudged, was found to be looser than needed. | The old one was wrong. The new one is **looser** than it need be: while a fork has the highest version, no map judges the real leases. Judge each by the newest map of its own line. |
+| The check of leases after every event, in `simulated/studio.rs` | It judged each lease by the map with the highest version, even if a council of old disks had written that. Allotments let such a council outrun the real one, and two tests of `early_backups.rs` failed. Each lease is now judged by the newest map that has not been rolled back from its holder's. A first form, which left such leases unjudged, was found to be looser than needed. | The old one was wrong. The new one is as strict. |
 
 ## Waits for the inode's lock
 | Test | Change | Verdict |
@@ -1724,15 +1724,15 @@ The measure is what the former default mount was held to, since that is what use
 |---|---|---|
 | `users.py`, `become_its_user` in `lab/check`, and `storm.py` | A lock's holder and the strangers beside it had one user, and now have two. | **Looser.** Those cases would pass if a lost lock stopped its whole user again. Give them one user. Only `contract.py` and `jobs.rs` hold that rule now. |
 | `overtaken.rs` in `lab/check`, and `saves` in `lab/differential` | An absent node's save may fail if another has written anywhere in the file. | **Looser.** That is N86. Demand a shared cell, unless a node of level 7 takes part. |
-| `locks.py`, for a lost lock | The holder's read through a new descriptor need no longer fail. | **Looser.** Put it back. |
-| `half_a_frame.py`, `lost_lock_with_rival.py`, `rename_after_a_crash.py`, `morning_after.py` | They stopped demanding that a free name is refused. | **Looser.** Put that back. |
-| `data.py`, `many_files.py`, `unattended_stores.py`, `written_pages.py`, `stores_undo_saves.py`, `held_copies.py`, `hold_limits.py`, `late_stores` in `aimed.py` | An absent node's stores may fail beside a save of other bytes. | **Looser.** That is N86 too. |
-| `UNSEEN_WRITES` in `appends.py` | AIO may give `EAGAIN` too. | **Looser.** The node reads those flags again, so only the ring needs it. |
-| `killed_waiters.py`, three cases | From `fixed` to `open`. | **Looser.** They need a cure or an argument. |
+| `locks.py`, for a lost lock | The holder's read through a new descriptor need no longer fail. | Looser, and since put back. |
+| `half_a_frame.py`, `lost_lock_with_rival.py`, `rename_after_a_crash.py`, `morning_after.py` | They stopped demanding that a free name is refused. | Looser, and since put back. |
+| `data.py`, `unattended_stores.py`, `written_pages.py`, `stores_undo_saves.py`, `held_copies.py`, `hold_limits.py`, `late_stores` in `aimed.py` | An absent node's stores may fail beside a save of other bytes. | **Looser.** That is N86 too. Such stores are kept again, so these can be tightened. |
+| `UNSEEN_WRITES` in `appends.py` | AIO may give `EAGAIN` too. | Looser, and since put back. |
+| `killed_waiters.py`, three cases | From `fixed` to `limit`. | Accepted behind an `fsync`. **Looser** behind a buffered write, for which [a cure is left](limits-checked.md). |
 | `lapses.py` | A copy may give `EPERM`, and a load `SIGBUS`, at a file's old end. | Looser, by the limit K51. Neither may give a false end. |
 | `jobs.py` and `gale.py` | A write may end, or be seen to end, at its first page. | Looser, as Linux splits it. The manual says so. |
 | `stopped_mount_point.py` | It no longer looks for mounts that pile up, or for a bare directory after `umount`. | Slightly looser. The first look would still apply. |
-| `lab/bugs/run` | A case that is expected to fail, and crashes, has a stale mark where it failed the build. | **Looser** than is needed for one that passes. So the new assertions in the cases of K27 and N149 can fail only `make test-long`. |
+| `lab/bugs/run` | A case that is expected to fail, and crashes, has a stale mark where it failed the build. | Looser, and since put back. |
 | `lab/bugs/run`, `scripts/test` and the drills' seeds | One try, three stages, and all suites on this mount. | Stricter. |
 | The planted bugs | 30 of 115 went with their code. | **Looser.** Nothing now shows that the checks would catch an ignored `O_DSYNC`, an unlock that saves nothing, a forgotten loss, or a lost lock that stops nobody. Plant those in `fs`. |
 | The test of ranks in `slow_files.rs` | A rank may be filled to its end, where half was kept free. | Accepted. The allowance is now in each file's own time, and is a half where it was a whole. |
@@ -1746,9 +1746,9 @@ The measure is what the former default mount was held to, since that is what use
 |---|---|
 | Those of tracing, the guards and the search for holders | Accepted: deleted machinery. |
 | Those of `getcwd`, `FIONREAD`, a new owner, and one version for each read | Accepted: two of the changed rules. `contract.py` is as strict for the new ones. |
-| `rename_elsewhere.py` | Accepted, but for another reason than is given: a killed program's writes are now kept, so it cannot be set up. `rename_after_a_crash.py` has a mark that outlasts a restart. |
+| `rename_elsewhere.py` | Accepted: a killed program's writes are now kept, so it cannot be set up. `rename_after_a_crash.py` has a mark that outlasts a restart. |
 | `listed_before_it_works.py` | It tested no guard. A mount that is listed may now fail its calls, which is a weaker promise. |
-| The three scenarios of dirty pages in `stores.py` | **Looser.** They demanded that the stores are kept, and their replacement does not. |
+| The three scenarios of dirty pages in `stores.py` | Looser, and since put back. |
 | The three tests of both mounts, and four cases that now need the release | **Looser.** `make test` no longer runs any of what managers do for the former mount. |
 | The deleted client's own tests | 154 of their 319 names are in no other suite. They were not judged one by one. Those of N86 and of lost locks hold rules that remain, and should be carried over. |
 
@@ -1759,16 +1759,17 @@ These are beside the three rules that changed on purpose.
 |---|---|
 | One `read` saw one version, however long. | With `O_DIRECT` too, only up to 1,020 KiB. |
 | A `write` showed elsewhere whole. | Its first page can show without the rest. |
-| An absence dropped only stores whose own bytes had changed, and failed no descriptor for good. | Any change to their page drops them. Their descriptors fail for good, and their mappings give `SIGBUS`. Stores beside unsaved appends are dropped too. |
+| An absence dropped only stores whose own bytes had changed, and failed no descriptor for good. | Beyond 64 MiB of pages, or after a restart, any change to their page drops them. Their descriptors fail for good, and their mappings give `SIGBUS`. Stores beside unsaved appends are dropped too. |
 | Dropped writes took their own programs' later writes with them. | They take the whole machine's later writes to that file. |
 | The first append after an absence had the right position. | It is a guess (W3). |
 | Copies and loads waited at a file's old end. | They can give `EPERM` or `SIGBUS` (K51, K52). |
 | An append through io_uring was told from its ring, and holes worked for every caller. | `EAGAIN` (W18) and `EOPNOTSUPP` (L33). |
-| A write that failed had done nothing. | It can have been seen (N177). |
-| A program behind another's `fsync` or `write` could be killed within seconds. | It cannot, and the page has lost its exception. |
+| A write that failed had done nothing, and one that had been seen stayed in sight. | A failed one can have been seen. One whose thread stands still can vanish for a while, from `read` too (N177). |
+| A program behind another's `fsync` or `write` could be killed within seconds. | It cannot (N181). |
+| The node repeated a local disk's direct read into a mapping whose pages were written back. | That input can be lost, in silence after an absence or a resize (L13). |
 | The holder of a lost lock got `SIGBUS` for what had changed, and its neighbours could not write the locked file. | Its mappings show what they have read, and they may write. |
 | An unlock saved what the holder's descendants had changed. | It saves by user, so not a descendant that runs as a third. The page does not say so. |
-| Scheduled history never made a save fail (P14). | Its reserve can. The sentence is unchanged. |
+| Scheduled history never made a save fail (P14). | Its reserve can. |
 | No call waited over 5 s for a dead machine (P17). | A save in place can, behind [about 7 GiB of its open files](sweep-times.md). The sentence is unchanged. |
 
 Lost with no replacement: that a write is saved if another thread has closed its descriptor, that a clean stop answers the changes which it has begun, that each open descriptor is told of a loss for itself, and that a file with stores shows a block to `tar --sparse`.
@@ -1778,6 +1779,6 @@ A save waits for another machine's cached write that stands still. Tests that ho
 
 | Test | Change | Verdict |
 |---|---|---|
-| `overtaken_ring_append.py`, `ring_write_beside_its_twin.py`, `nor_on_a_save_that_overtakes_it_by_any_time`, and half of `overtaken_write_with_flags.py` | They are skipped, and say so, if a write through `O_WRONLY` is seen to leave a page. Elsewhere they are the same. | Unjudged |
-| `UNSEEN_WRITES` in `appends.py` | AIO is no longer excused, as on the former mount. | Unjudged |
-| `writes_beyond_a_share.py full_disk paused` | From `limit` back to `open`. | Unjudged |
+| `overtaken_ring_append.py`, `ring_write_beside_its_twin.py`, `nor_on_a_save_that_overtakes_it_by_any_time`, and half of `overtaken_write_with_flags.py` | They are skipped, and say so, if a write through `O_WRONLY` is seen to leave a page. Elsewhere they are the same. | **Looser.** The program under test decides the skip, so a mount that caches such handles by mistake passes. A case's skip is not listed either. Skip only if the node's log says that its trial failed. |
+| `UNSEEN_WRITES` in `appends.py` | AIO is no longer excused, as on the former mount. | As strict as it was. |
+| `writes_beyond_a_share.py full_disk paused` | From `limit` back to `open`. | Stricter. |

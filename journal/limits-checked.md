@@ -6,16 +6,20 @@ A limit excuses a wrong answer for good, and several had been argued only by who
 ## Arguments that fail
 | Id | The argument | Its gap | What would mend it |
 |---|---|---|---|
-| K13 | [Two histories cannot know each other's numbers](inode-numbers.md). | They need not. That entry itself names a cure: a random generation in each inode and each name, which turns the wrong file into a dangling name. It was left for its cost. | It is an open bug until that is built. |
-| S8 | [No request can be put back](limits-of-writes.md). | From Linux 6.9, `fuse_resend` (fs/fuse/dev.c) queues every unanswered request again, bytes and all. A plain `write` can also be read again from its caller, as the former mount did, and as this one reads AIO's control blocks. | It is a limit only for `sendfile` and asynchronous writes before 6.9. The rest is an open, needless error. |
-| H19 | [It takes root to lower `max_background`](limits-of-writes.md). | The mechanism is as described, but programs can use up 65,535. Each `POSIX_FADV_WILLNEED` of one page is a background read for which nobody waits, and `fuse_readahead` gives way to congestion only for pages beyond those asked for. They would all have to be unanswered at once. | Say so in the manual. Or refuse reads ahead once most of that room is taken. |
+| K13 | [Two histories cannot know each other's numbers](inode-numbers.md). | They need not. That entry itself names a cure: a random generation in each inode and each name, which turns the wrong file into a dangling name. It was left for its cost. | It is an open bug again, until that is built. |
+| S8 | [No request can be put back](limits-of-writes.md). | From Linux 6.9, `fuse_resend` (fs/fuse/dev.c) queues every unanswered request again, bytes and all. A plain `write` can also be read again from its caller, as the former mount did, and as this one reads AIO's control blocks. | It is a limit only for `sendfile` and asynchronous writes before 6.9. It is an open bug again. |
+| H19 | [It takes root to lower `max_background`](limits-of-writes.md). | The mechanism is as described, but programs can use up 65,535. Each `POSIX_FADV_WILLNEED` of one page is a background read for which nobody waits, and `fuse_readahead` gives way to congestion only for pages beyond those asked for. They would all have to be unanswered at once. | The manual now says so. The node could refuse reads ahead once most of that room is taken. |
+| N177, for `read` | [The node does not know that there is a write](order-of-writes.md). | A `read` passes the gate, which waits for the inode's lock after a lapse. It does not after a new modification time, a direct handle's mapping, or [a recall that has done without the lock](inode-lock.md), although the node knows of each. | Let the gate wait then too. Until then this is an open bug, since the order of writes has no exception. |
 
 ## Arguments that hold in part
 | Id | What holds | What does not follow |
 |---|---|---|
 | K52 | `fuse_do_setattr` calls `fuse_set_nowrite` before its request, and releases it only with the answer. If a call that must save or resize holds another machine's inode lock meanwhile, [something must give way](inode-lock.md). | A plain buffered write need not wait: it could be marked and answered before it has the token. That was not tried. What gives way is a timer of 3 s, after which the truncation succeeds. |
+| N181 | `fuse_fsync` and both kinds of write take `inode_lock`, which no signal ends, and `fuse_dev_do_write` refuses `ERESTARTSYS`. So it is in 6.1 too. | As for K52, a plain buffered write need not keep the lock while its node is away. The case `behind_write` has just such a holder. |
+| W2, W15, N84 | `filemap_splice_read` takes its pages unlocked, and then reads the size. `fuse_notify_store` raises the size first, and `fuse_page_mkwrite` sends nothing. | [Their entry](limits-of-mappings.md) names a narrowing of each that was not built, so the limits are narrower than the manual's. W2's and W15's waits still run out, and carry on. |
+| L13 | `invalidate_complete_folio2` looks at no count of references, and `mapping_evict_folio` spares mapped pages. | Nothing shows why the witnesses, which report the loss after a recall, cannot do so after a resize. The node is running then. |
 | W3, W18 | `generic_write_checks` chooses the position before any request, and no flag of the call is sent. | The former default mount passed five of these cases, by tracing the caller or reading its ring. They are limits of a mount that does neither. |
-| N177 | `fuse_fill_write_pages` unlocks each page that is up to date before any request. | A direct handle has no such moment. So this is the price of [caching every handle that can read](cached-or-direct.md), as B17 is that of the other half of that rule. |
+| N177, for mappings | `fuse_fill_write_pages` unlocks each page that is up to date before any request. | A direct handle has no such moment. So this is the price of [caching every handle that can read](cached-or-direct.md), as B17 is that of the other half of that rule. |
 | N170 | `btrfs_fileattr_set` takes the attribute only for an empty file, and an extent that a snapshot shares is always copied. | A node could rewrite an older directory's files one at a time while it has room, and those that a start must write first. So that part is work not done. |
 | W49 | No such call reaches a plain FUSE mount. | [A `fuseblk` mount was built](syncfs.md), and passed on 7.3. It was dropped for its side effects, which makes this a choice there. |
 
@@ -23,6 +27,8 @@ A limit excuses a wrong answer for good, and several had been argued only by who
 | Id | What was read |
 |---|---|
 | K10 | `filemap_fault` and `filemap_map_pages` ask nobody, and `mmap` sends no request, so neither the sweep's end nor the number of mappings can be known elsewhere. |
+| L12, L41 | `fuse_vma_close` only calls `write_inode_now`, and a reader in `fs/proc/task_mmu.c` can make the last `mmput`. |
+| W4, W5 | As K10: a mapped page needs no call. W5's argument from two runs needs no source. |
 | K51 | `vfs_copy_file_range` calls `generic_copy_file_checks`, which cuts the length, before `rw_verify_area`. |
 
 The arguments in [limits-of-linux.md](limits-of-linux.md), [limits-of-room.md](limits-of-room.md) and [restore-limits.md](restore-limits.md) already have two readers. They were read once more without the source, and nothing else was found. L51 was not checked, since neither kernel has that fault.
