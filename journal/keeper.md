@@ -128,8 +128,6 @@ A stopped node's mount point read as an empty directory, and `rsync --delete` be
 Where no keeper is left, the new mount goes on top of the dead one, and at most one stays beneath.
 
 ## What is left
-- **A plain `read` can get `EPERM` during `larkfs restart`** (N200): 7 times in 25 restarts beside three readers, and 9 times at 0b44131a. It was not traced. The bar gives that error in two ways:
-  a new keeper refuses whatever the old one was holding, and Linux refuses a call whose file could not be opened for its event.
 - **A `copy_file_range` can get `EPERM`** at the bar. [holes-and-padding.md](holes-and-padding.md) says why, and what had made copies end early.
 - **Sleep.** `before-sleep` is a lapse. A program that then waits for a page cannot be frozen, so by the kernel's source a machine that is busy on larkfs will refuse to sleep. No real sleep was tried.
 

@@ -393,6 +393,7 @@ The *first audit of the code* is the [hostile reading of `d214d2e`](../open-bugs
 - [N161, N162, N164 and N180](../inode-lock.md): Followers stopped a shared log, truncations starved a machine or landed late, and `fsetxattr` waited for a `chown`.
 - [N156](N156-a-direct-append-was-split.md): A direct append was split.
 - [N157](N157-heir-by-a-mapping-is-missed.md): A lock's heir that has only a mapping is missed after a restart.
+- [N200](N200-a-replaced-keeper-took-a-call.md): A replaced keeper took a call at the bar.
 - [N158](N158-an-interruption-overtook-its-request.md): An interruption overtook its request.
 - [W49](W49-syncfs-saves-nothing.md): `sync` and `syncfs` succeed and save nothing.
 - [W50](W50-a-stopped-mount-seemed-empty.md): A stopped node's mount point seemed empty.

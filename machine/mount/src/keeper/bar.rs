@@ -161,6 +161,10 @@ fn admit_calls(connection: &Connection, group: &Group) {
         loop {
             let (mut bytes, _interrupted) =
                 ([0; size_of::<Event>()], poll(&mut [PollFd::new(&group.0, PollFlags::IN)], None));
+            // A keeper that has been replaced ends when it next wakes, and Linux would refuse the call that it was just taking.
+            if !connection.shared.is_keepers(callers::this_thread()) {
+                return;
+            }
             // This opens the call's file. If that fails, so does the call.
             if rustix::io::read(&group.0, &mut bytes).is_err() {
                 continue;
