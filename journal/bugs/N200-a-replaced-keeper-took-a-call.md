@@ -11,4 +11,4 @@ It then ended in the middle of one, and `fanotify_read` denies a call whose file
 
 **Left.** The keeper of 0b44131a lacks this, for two seconds after the upgrade.
 
-**Test.** `newmount/restart_refuses_a_read.py` showed it in each of seven runs before.
+**Test.** `newmount/restart_refuses_a_read.py`. With added logging, it showed the bug in five runs of five before the fix.

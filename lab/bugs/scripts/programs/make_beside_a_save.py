@@ -1,9 +1,10 @@
 """No fault. A program writes a file and closes it a moment later. In between, another machine runs `make` or an incremental
 `tar`, and rightly sees the old bytes. Once `close` has returned, the next run must find that the file has changed.
 
-    make_beside_a_save.py tar|make [control]
+    make_beside_a_save.py tar|make [control] [strict]
 
 With `control`, the first run is on the writer's machine. Exits 1 if the second run misses the save, 0 if not.
+With `strict`, the first run must not say that the file has changed either.
 """
 import os, sys, time
 from pathlib import Path
@@ -21,9 +22,10 @@ def case(c):
 
     def use(number):
         words = ["make", "-C", other] if TOOL == "make" else ["tar", "-g", c.home / "state", "-cf", c.home / f"{number}.tar", "-C", other, "."]
-        # The first run's read has the write saved, which `tar` rightly notices.
+        # The first run's read has the write saved, which `tar` notices (N211).
         outcome = run(*words)
         assert outcome[0] == 0 or (number, *outcome) == (0, 1, "tar: ./scene: file changed as we read it"), outcome
+        return outcome[0] != 0
 
     # A child that this process starts would close the descriptor, and so save the file.
     (is_written, written), (may_close, close) = os.pipe(), os.pipe()
@@ -35,7 +37,7 @@ def case(c):
         os._exit(0)
     os.read(is_written, 1)
     time.sleep(0.05)
-    use(0)
+    has_complained = use(0)
     os.write(close, b".")
     assert os.waitpid(artist, 0)[1] == 0 and Path(other, "scene").read_text() == "new"
     time.sleep(2)
@@ -47,7 +49,7 @@ def case(c):
             assert run("tar", "-g", "/dev/null", "-xf", c.home / f"{number}.tar", "-C", c.home / "restored")[0] == 0
         result = c.home / "restored/scene"
     say(f"the saved scene is 'new'; a {TOOL} that began 2 s after the save has left {result.read_text()!r}")
-    return result.read_text() != "new"
+    return result.read_text() != "new" or has_complained and "strict" in sys.argv
 
 
 judge(case, 3, "--capacity", "256MiB")
