@@ -713,3 +713,18 @@ Most of the bugs that lost data at that commit came from requests that it did no
 ## The waits of release 0.2
 `make test-stalls` passed on a quiet host, with the default mount of release 0.2 and no later change to the product. It made 1.73 million calls under 20 faults, with no violation.
 The longest wait on a spared node was 3.7 s, and 0.15 s for a call that needed nothing of the victim.
+
+## After the switch to one mount
+A model that wrote none of the code recorded a studio's load at d5f166e1, c6f6fbb9 and fa228357, with the seeds 771001 to 771007, 882001, 882002 and 993001 to 993003. Its recorder and checker share no code with larkfs. The host's load was 40 to 970.
+
+| | |
+|---|---|
+| Calls, and faults | 1,089,447, and 219. Three of the eleven runs had disks that were 86% full. |
+| Confirmed saves and appends | 21,396 and 60,682 |
+| Saved data lost, and wrong bytes | None |
+| Longest wait on a healthy node | 4.44 s for a directory's move, and 3.57 s for the shared log |
+| Errors on healthy nodes | One `ENOENT` from `getcwd` (W13) |
+| The control, with all disks rolled back (771006) | 1,259 losses and 3,636 wrong answers were reported |
+
+Its aimed checks found [N200](bugs/N200-a-replaced-keeper-took-a-call.md) and N263. A clean stop cut two reads short, which the manual now says. A save beside 96 mappers on a machine that was cut off took up to 5.5 s.
+It did not judge throughput, a real loss of power, the scrub, `O_DIRECT`, holes, LMDB, quotas, zones, changes of the key, clones, lost data, formats, Samba or other kernels. The fixes after fa228357 came after it.
