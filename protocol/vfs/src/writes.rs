@@ -63,6 +63,7 @@ use self::order::Order;
 use self::originals::Originals;
 use self::pauses::Pauses;
 use self::pieces::FirstPiece;
+pub(crate) use self::pieces::Waiter;
 pub(crate) use self::shares::Shares;
 pub use self::shares::{Payload, UNCOUNTED_BYTES_MAX, UNSPILLED_BYTES_MAX};
 use self::stores::Stores;
@@ -414,7 +415,7 @@ impl Vfs {
         // Another thread may be appending through a copy of the descriptor.
         pages.writing.pauses.first_piece.update(|it| it.filter(|it| it.thread != origin.thread));
         if pages.writing.pauses.first_piece.get().is_some_and(|it| it.fh == fh) {
-            Box::pin(self.shared().finish_append(pages.clone())).await;
+            Box::pin(self.shared().finish_append(pages.clone(), Waiter::Save)).await;
         }
         let flushed = self.client.flush(handle, Some(owner));
         futures::join!(self.announce_lingering(&pages), flushed).1?;

@@ -4,9 +4,10 @@ use std::cell::Cell;
 use std::rc::Rc;
 use std::time::Duration;
 
+use larkfs_base::Bytes;
 use larkfs_vfs::{AccessMode, AttrChange, OpenFlags};
 
-use crate::cluster::{ARTIST, flags};
+use crate::cluster::{ARTIST, cluster, flags};
 use crate::steps::{PAGE, Running, Scene, WHILE, at_each_step, start, start_as};
 
 fn log() -> OpenFlags {
@@ -97,4 +98,33 @@ fn a_recall_waits_for_the_rest_of_a_direct_append() {
 #[test]
 fn a_direct_append_that_stalls_for_too_long_does_not_succeed_in_two_parts() {
     append_beside_a_long_one(4 * WHILE);
+}
+
+/// Their first pieces fill the node's buffer, so no rest has room until one of those has been saved.
+#[test]
+fn appends_that_wait_for_memory_are_whole() {
+    const LEN: usize = 256 * PAGE + 100;
+    let (world, [here, there, ..]) = &cluster();
+    let data = Bytes::from(vec![3; LEN]);
+    let create = |number| here.run(async move |it| it.create(&format!("log{number}"), log()).await.unwrap());
+    let files = Vec::from_iter((0..140).map(create));
+    here.linux.suspend_node();
+    let whole = Rc::new(Cell::new(0));
+    for file in files {
+        let (data, whole) = (data.clone(), whole.clone());
+        start(here, async move {
+            file.write(0, data).await.expect("the append is short");
+            file.close().await.unwrap();
+            whole.update(|count| count + 1);
+        });
+    }
+    world.run_for(Duration::from_millis(100));
+    here.linux.wake_node();
+    for _ in (0..60).take_while(|_| whole.get() < 140) {
+        world.run_for(Duration::from_secs(1));
+    }
+    assert_eq!(whole.get(), 140);
+    for path in ["log0", "log127", "log139"] {
+        assert!(there.on(&there.open(path), async |it| it.read(0, 2 * LEN).await.unwrap()) == data);
+    }
 }

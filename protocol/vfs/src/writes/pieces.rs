@@ -6,6 +6,9 @@
 //!
 //! The call may itself be waiting for that recall, as when its bytes are in a mapping. So in the end it is **cut short**: its
 //! rest is refused, and it returns the length of the first piece.
+//!
+//! But a rest that the node has in hand may only be waiting for memory, which first pieces hold. A save then goes ahead **apart**
+//! from it, and the token is kept. Only a recall or a stop cuts such a call short.
 
 use std::rc::Rc;
 use std::time::Duration;
@@ -21,6 +24,16 @@ use crate::vfs::Vfs;
 
 const LOOK_INTERVAL: Duration = Duration::from_millis(5);
 
+/// What waits for the rest of a call.
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub(crate) enum Waiter {
+    /// The token is about to go.
+    Recall,
+    Save,
+    /// The token is kept for a piece that has been saved.
+    Token,
+}
+
 /// A write that has been taken, and whose call may go on.
 #[derive(Clone, Copy)]
 pub(super) struct FirstPiece {
@@ -33,12 +46,22 @@ pub(super) struct FirstPiece {
     /// It is direct, and has a rest that matters only if its call has `RWF_APPEND`.
     is_in_doubt: bool,
     awaited_since: Option<Instant>,
+    is_saved_apart: bool,
     is_cut_short: bool,
 }
 
 impl FirstPiece {
     pub fn new(fh: Fh, thread: u32, end: u64, shows_in_size: bool, is_in_doubt: bool) -> FirstPiece {
-        FirstPiece { fh, thread, end, shows_in_size, is_in_doubt, awaited_since: None, is_cut_short: false }
+        FirstPiece {
+            fh,
+            thread,
+            end,
+            shows_in_size,
+            is_in_doubt,
+            awaited_since: None,
+            is_saved_apart: false,
+            is_cut_short: false,
+        }
     }
 
     pub fn is_awaited(&self) -> bool {
@@ -52,12 +75,17 @@ impl FirstPiece {
 
 impl Vfs {
     /// See [`larkfs_fs::Kernel::finish_append`].
-    pub(crate) async fn finish_append(self: Rc<Self>, pages: Rc<FilePages>) {
+    pub(crate) async fn finish_append(self: Rc<Self>, pages: Rc<FilePages>, waiter: Waiter) {
         let (first, mut in_line) = (&pages.writing.pauses.first_piece, None);
         // Without the token, the piece is stranded or has been saved already.
         while let Some(mut piece) = first.get().filter(|it| !it.is_cut_short)
             && self.client.has_write_token(pages.vnode().ino())
+            && !(waiter == Waiter::Save && piece.is_saved_apart)
         {
+            if waiter == Waiter::Token && pages.is_changing() {
+                self.host.sleep(LOOK_INTERVAL).await;
+                continue;
+            }
             // Time in which the node was away does not count.
             piece.awaited_since.take_if(|_| self.lapses.view.valid_lease().is_none());
             let now = self.host.now();
@@ -68,6 +96,13 @@ impl Vfs {
                 continue;
             } else if has_ended {
                 first.set(None);
+            } else if waited >= STARVATION_TIME_MAX && waiter != Waiter::Recall && pages.is_changing() {
+                if waiter == Waiter::Save {
+                    first.update(|it| {
+                        it.map(|it| FirstPiece { awaited_since: None, is_saved_apart: true, ..it })
+                    });
+                    self.keep_token_for_rest(&pages, self.client.want_write(pages.vnode().ino()));
+                }
             } else if waited >= STARVATION_TIME_MAX {
                 tracing::warn!(vnode = ?pages.vnode(), "a write has stalled, and its first part is saved alone");
                 first.set(Some(FirstPiece { is_cut_short: true, ..piece }));
@@ -84,7 +119,7 @@ impl Vfs {
     pub(super) fn keep_token_for_rest(&self, pages: &Rc<FilePages>, wanted: impl Sized + 'static) {
         let (vfs, pages) = (self.shared(), pages.clone());
         self.host.spawn(async move {
-            vfs.clone().finish_append(pages.clone()).await;
+            vfs.clone().finish_append(pages.clone(), Waiter::Token).await;
             drop(wanted);
             let first = &pages.writing.pauses.first_piece;
             if let Some(piece) = first.get().filter(|it| !it.is_cut_short) {
