@@ -84,3 +84,12 @@ One sight is now good for one try, and an eviction ends with its pause. No test 
 - **That a recall need never wait beside a direct writer.** A write with `RWF_APPEND` that aims at the true end passes for a plain one, and only the old pause had kept its pieces together. A recall now looks at such a call.
 - **That the guard of a truncation could end before its last wait.** An old kernel then sent a held-back page after the recall had ended, and its stores were dropped.
 - **That whoever looks at the kernel's size may narrow the node's record.** An errand may be about to change it. That is now done only in the settling's turn.
+
+## Rights that were still on their way (N183)
+`a_right_changes_while_this_machine_sets_the_times` then failed once on a crowded host, and in 8 of 30 runs with ten side by side on six cores: `access` went by the mode from before another machine's `chmod`.
+A version counts as shown once its answer is sent, and a later version stands for an earlier one. So a check that a `utime` had overtaken went on before that taker had run.
+Its own errand had mostly hidden that, until rule 4 had errands voided beside a taker. A check now waits for a taker that brings other rights, and for one at most (`lab/kernel/tests/kernel/rights.rs`).
+
+Two more ways to a wrong record of the kernel's rights were found by reading, and no test forces them:
+- `generic_fillattr` takes no lock, and `fuse_change_attributes_common` sets the mode that `stat` shows after the `atime`. So a stamp now stands for its answer's rights, not for those seen beside it. This was the first guess, and is not what the test shows.
+- A look that comes back late overwrote the record of a later answer. It now leaves the rights unknown.

@@ -390,7 +390,7 @@ The *first audit of the code* is the [hostile reading of `d214d2e`](../open-bugs
 - [N173](N173-the-configuration-is-misread.md): The configuration file is misread in silence.
 - [N154](N154-a-link-beside-an-open-holds-up-saves.md): A link beside an open holds up saves.
 - [N155](N155-a-stall-tears-an-append.md): A stall tears an append.
-- [N161, N162, N164 and N180](../inode-lock.md): Followers stopped a shared log, truncations starved a machine or landed late, and `fsetxattr` waited for a `chown`.
+- [N161, N162, N164, N180 and N183](../inode-lock.md): Followers stopped a shared log, truncations starved a machine or landed late, `fsetxattr` waited for a `chown`, and a check went by an old mode.
 - [N156](N156-a-direct-append-was-split.md): A direct append was split.
 - [N190](N190-an-append-that-waited-for-memory-was-short.md): An append that waited for memory was short.
 - [N157](N157-heir-by-a-mapping-is-missed.md): A lock's heir that has only a mapping is missed after a restart.

@@ -20,6 +20,7 @@ use crate::linux::{Linux, Thread};
 use crate::names::Trust;
 use crate::pages::PAGE_BYTES;
 use crate::programs::rename;
+use crate::stops::REFRESHERS;
 
 const WAKING_TIME: Duration = Duration::from_micros(20);
 
@@ -165,6 +166,7 @@ impl Kernel for Linux {
 
     fn refresh(&self, errand: ErrandId, vnode: Vnode) -> Finished<Option<KernelCopy>> {
         self.run_on(errand, vnode, async |thread, inode| {
+            thread.linux.stops.take_step(REFRESHERS).await;
             let _may_be_refused = thread.refresh(&inode, None).await;
             copy_of(&inode)
         })

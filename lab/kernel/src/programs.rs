@@ -13,7 +13,7 @@ use crate::files::{File, truncation};
 use crate::inodes::Inode;
 use crate::linux::{Linux, Thread};
 use crate::names::{Dentry, SEARCH, Trust};
-use crate::stops::{BORROWERS, Stop};
+use crate::stops::{BORROWERS, REFRESHERS, Stop};
 
 const READ: u16 = 0o4;
 const WRITE: u16 = 0o2;
@@ -34,6 +34,11 @@ impl Linux {
     /// Stops each errand that has been given a name with a timeout, before it takes that in.
     pub fn stop_borrowers(&self) -> Stop {
         self.stops.add(BORROWERS, 0)
+    }
+
+    /// Stops each errand that is to refresh attributes, before it asks for them.
+    pub fn stop_refreshers(&self) -> Stop {
+        self.stops.add(REFRESHERS, 0)
     }
 
     pub fn program(self: &Rc<Self>, uid: u32) -> Program {

@@ -8,6 +8,8 @@ use larkfs_host::Signal;
 
 /// It stands for the thread of every errand that is lent a name.
 pub(crate) const BORROWERS: u32 = u32::MAX;
+/// And this for that of every errand that is to refresh attributes.
+pub(crate) const REFRESHERS: u32 = u32::MAX - 1;
 
 #[derive(Default)]
 pub(crate) struct Stops {

@@ -109,6 +109,7 @@ impl Vfs {
     /// Whether nothing behind the vnode's gate is older than `attr`.
     fn is_ready(&self, vnode: Vnode, attr: &Attr) -> bool {
         self.is_settled(vnode, attr)
+            && !self.are_rights_on_their_way(vnode)
             && match attr.kind {
                 Kind::Directory => !self.loans.is_revoking_in(vnode) && !self.moves.is_following(vnode),
                 _ => self.pages.of(vnode).is_none_or(|pages| !pages.is_being_swept()),

@@ -16,11 +16,12 @@ use larkfs_base::Timestamp;
 use larkfs_fs::{Attr, Kind};
 
 use crate::ids::Vnode;
+use crate::kernel::KernelCopy;
 use crate::pages::{PAGE_BYTES, STUCK_AFTER};
 use crate::settling::PEEK_INTERVAL;
 use crate::types::{AttrReply, EntryReply, Origin};
 use crate::vfs::Vfs;
-use crate::vnodes::rights_of;
+use crate::vnodes::{Rights, rights_of};
 
 /// A caller that may have yet to take its answer in.
 #[derive(Debug, Clone, Copy, PartialEq, Eq)]
@@ -31,6 +32,9 @@ pub(crate) struct Taker {
     lock: Vnode,
     /// The answer has a lower size than the kernel had.
     shrinks: bool,
+    rights: Rights,
+    /// The kernel may have had others.
+    changes_rights: bool,
 }
 
 impl Taker {
@@ -45,6 +49,27 @@ impl Vfs {
         self.taker(vnode).is_some()
     }
 
+    /// Whether the kernel may lack rights that count as shown, since their taker has yet to run.
+    pub(crate) fn are_rights_on_their_way(&self, vnode: Vnode) -> bool {
+        self.taker(vnode).is_some_and(|it| it.changes_rights)
+    }
+
+    /// Looks at the kernel's copy, and notes its rights. They are unknown if a taker may have changed them since the look.
+    pub(crate) async fn look_at_rights(
+        &self,
+        vnode: Vnode,
+        look: impl Future<Output = Option<KernelCopy>>,
+    ) -> Option<KernelCopy> {
+        let imposed = self.vnodes.get(vnode, |known| known.imposed_rights);
+        let imposed = imposed.filter(|_| !self.are_rights_on_their_way(vnode));
+        let copy = look.await;
+        self.vnodes.get(vnode, |known| {
+            let copy = copy.filter(|_| imposed == Some(known.imposed_rights));
+            known.rights = copy.map(|it| (it.mode, it.uid, it.gid));
+        });
+        copy
+    }
+
     fn taker(&self, vnode: Vnode) -> Option<Taker> {
         self.vnodes.get(vnode, |known| known.taker)?
     }
@@ -55,7 +80,8 @@ impl Vfs {
         let copy = self.kernel.peek(vnode).await;
         self.vnodes.get(vnode, |known| {
             if known.taker == Some(taker) && copy.is_none_or(|it| it.atime == taker.stamp) {
-                (known.taker, known.rights) = (None, copy.map(|it| (it.mode, it.uid, it.gid)));
+                // Not the copy's, since a `stat` takes no lock, and can pair the stamp with the former mode or owner.
+                (known.taker, known.rights) = (None, copy.map(|_| taker.rights));
             }
         });
     }
@@ -151,14 +177,17 @@ impl Vfs {
             }
         }
         self.note_shown(vnode, &attr);
-        let taker = Taker { thread: origin.thread, stamp: self.host.wall_clock(), lock, shrinks };
+        let (stamp, rights) = (self.host.wall_clock(), rights_of(&attr));
+        let changes_rights = self.vnodes.with(vnode, |known| known.rights != Some(rights));
+        let taker = Taker { thread: origin.thread, stamp, lock, shrinks, rights, changes_rights };
         let taker = self.errands_reach(vnode).then_some(taker);
         taker.inspect(|it| attr.atime = it.stamp);
         let is_old = self.vnodes.with(vnode, |known| {
             known.resizer = resizes.then_some(origin.thread).or(known.resizer);
             (known.taker, known.sizes) = (taker, attr.size..=attr.size);
             // Other callers must not go by new rights before this one has taken them in.
-            known.rights.take_if(|it| *it != rights_of(&attr));
+            known.rights.take_if(|_| changes_rights);
+            known.imposed_rights += u64::from(changes_rights);
             std::mem::replace(&mut known.version, attr.version) > attr.version
         });
         if is_old {

@@ -75,6 +75,8 @@ pub(crate) struct Known {
     /// [`Attr::rights_version`] when a caller that cannot be seen last had this directory's lock.
     pub rights_when_locked: u64,
     pub taker: Option<Taker>,
+    /// How many takers have been given other rights than the kernel was known to have.
+    pub imposed_rights: u64,
     /// This thread has been given another size, and is not known to have let go of the inode's lock (see `resizers`).
     pub resizer: Option<u32>,
     /// The thread of a write that has been answered, and may yet raise the size.
@@ -124,6 +126,7 @@ impl Known {
             mtime: None,
             rights_when_locked: 0,
             taker: None,
+            imposed_rights: 0,
             resizer: None,
             writer: None,
             last_attr: None,
