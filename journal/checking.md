@@ -1784,3 +1784,8 @@ A save waits for another machine's cached write that stands still. Tests that ho
 | `overtaken_ring_append.py`, `ring_write_beside_its_twin.py`, `nor_on_a_save_that_overtakes_it_by_any_time`, and half of `overtaken_write_with_flags.py` | They are skipped, and say so, if a write through `O_WRONLY` is seen to leave a page. Elsewhere they are the same. | **Looser.** The program under test decides the skip, so a mount that caches such handles by mistake passes. A case's skip is not listed either. Skip only if the node's log says that its trial failed. |
 | `UNSEEN_WRITES` in `appends.py` | AIO is no longer excused, as on the former mount. | As strict as it was. |
 | `writes_beyond_a_share.py full_disk paused` | From `limit` back to `open`. | Stricter. |
+
+## Copies of a part
+| Test | Change | Verdict |
+|---|---|---|
+| `copies_that_still_publish_a_part.py` | It was `open` at 0b44131a, and then `fixed` by a guess that [failed other calls](new-names.md). Four of its ways stay `fixed`, and two are a case of their own, which is `open`. | Unjudged |

@@ -37,3 +37,7 @@ Linux says `EEXIST` by itself if the second lookup of a `RENAME_NOREPLACE` finds
 **Wrong guess.** That this is always safe for the second lookup. With the name absent, Linux goes on to checks that come after `EEXIST`, and the differential test got `EINVAL` and `ENOENT` in 2 seeds of 12. So the old name must have gone too.
 
 If that walk needs a lock of the caller's, it is given up after 2 s, and the call fails as before.
+
+## A guess that was too wide (N210)
+At first a copy under any name was refused too, if the thread whose `rename` had failed had opened the part, and the part was open. But a job that merely reads such a file could then create no file at all.
+The differential test met that with seed 40369, and a drill with seed 16363255532598253886, as `EIO` for a new draft on a healthy node. So only the name that the `rename` wanted is refused now. Two ways of W19 are open again, as they were at 0b44131a.

@@ -1,5 +1,5 @@
 """A machine dies with half of each frame unsaved. Another moves them, and copies when that fails. Exits 1 if a
-part gets the new name. With `control` the frames are saved first."""
+part gets the new name. With `control` the frames are saved first. With `roundabout` the copies go by another name."""
 
 import contextlib
 import os
@@ -45,6 +45,7 @@ WAYS = {
     "mv_or_cp": lambda a, b: run("sh", "-c", f"mv {a} {b} || (cp {a} {b} && rm {a})"),
     "perl": lambda a, b: run("perl", "-MFile::Copy", "-e", "move(@ARGV[0,1])", a, b),
 }
+WAYS = {name: way for name, way in WAYS.items() if (way in (onto_link, by_temporary)) == ("roundabout" in sys.argv)}
 
 
 def case(cluster):

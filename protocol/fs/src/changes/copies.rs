@@ -41,8 +41,7 @@ impl RefusedRenames {
                 Target::Old(ino) => it.replaced == Some(ino),
             };
             let has_read = it.was_opened && it.thread == thread;
-            let signs = [is_its_target, has_read, is_open(it.part)].into_iter().filter(|&it| it).count();
-            (signs >= 2).then_some((it.part, is_its_target && it.replaced.is_some()))
+            (is_its_target && (has_read || is_open(it.part))).then_some((it.part, it.replaced.is_some()))
         };
         self.0.borrow().iter().filter_map(suspect).collect()
     }
