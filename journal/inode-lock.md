@@ -58,6 +58,28 @@ One sight is now good for one try, and an eviction ends with its pause. No test 
 
 **A write waits for a pending cut,** unless the cut may be waiting for that write's own page. A write that lengthened the file would have the fill of the last page refused.
 
+## Two of those cures starved a writer
+Two machines stored to a mapping without end, and a third's save did not return (`saves_beside_endless_stores`). Its request stood behind a storer's, whose recall never ended.
+Each suspect was switched off by itself in one build, on a crowded host. The case makes five saves.
+
+| Build | Runs | Longest save |
+|---|---|---|
+| As it was | Every run stalled. | |
+| A fill does not wake when a writer's token brings Map | 1, which stalled | |
+| No reader passes a writer | 2 | 1.7 and 8.9 s |
+| No write-back saves for being in the way | 2 | 2.1 and 7.4 s |
+| Only the second cure below | 6, of which 4 were cut off after 20 or 28 s | 16 and 22 s |
+| Both cures | 4 | 1.3 to 2.3 s |
+
+1. **Each write-back that was in a recall's way began a save of its own.** A save ends the open batch, and a batch of stores takes a whole commit. So recalls waited for hundreds of commits in a row. These saves now take turns, and one serves all that have been taken.
+2. **Readers passed for as long as the recall lasted.** A reader stores to its pages, each try of the recalled node's commit has it save those, and that outdates the next try. The doubling of the 400 ms was no help, since it applied only to the next recall.
+   Now a parting commit that is refused as overtaken stops the readers, for twice as long each time. A recall that is merely stuck lets them pass as before.
+
+The first guess was that the second was all of it. The trace of that build showed 266 commits that succeeded, and two that were refused.
+
+Only that real case guards these cures. A forced test was tried on the client alone, with a mock kernel: one node has 12 MiB of stores, a second refills and stores whenever its pages go, and a third writes a byte.
+With both cures that save had not ended after 20 s, while the second node made 45 commits a second and the first none. It has not been traced, nor run on the code before, so it may be a further livelock or a flaw of the mock.
+
 ## Not taken
 | Option | Why not |
 |---|---|

@@ -62,16 +62,6 @@ impl Vfs {
         pages.lent_pages.gone().await
     }
 
-    /// For a write-back that waits for its save, and so for other machines' kernels. Those may be waiting for this machine, and that
-    /// for the write-back. Stores change no size, so it is then enough that they have been committed.
-    pub(crate) async fn save_if_in_the_way(&self, pages: &FilePages) {
-        self.host.sleep(STUCK_AFTER).await;
-        while !self.client.is_awaited(pages.vnode().ino()) {
-            self.host.sleep(STUCK_AFTER).await;
-        }
-        let _its_handles_report_that = self.client.save_unannounced(pages.vnode().ino()).await;
-    }
-
     /// The last step of a truncation, whose caller sets the kernel's size to the answer's. Other machines may have changed the
     /// file since `attr`. `notices` is [`FilePages::notices`] from before that.
     pub(crate) async fn with_later_changes(
