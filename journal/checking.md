@@ -1789,3 +1789,4 @@ A save waits for another machine's cached write that stands still. Tests that ho
 | Test | Change | Verdict |
 |---|---|---|
 | `copies_that_still_publish_a_part.py` | It was `open` at 0b44131a, and then `fixed` by a guess that [failed other calls](new-names.md). Four of its ways stay `fixed`, and two are a case of their own, which is `open`. | Unjudged |
+| `nor_does_it_give_a_part_a_free_name_until_that_is_accepted` | Its copy to a temporary name is gone. That way is open again, and the `roundabout` case expects it to fail. | **Looser.** Unjudged |

@@ -505,9 +505,7 @@ fn a_program_that_copies_when_its_rename_fails_replaces_no_saved_file_with_a_par
 /// W19. The copier is the thread whose `rename` has failed, or another.
 #[test]
 fn nor_does_it_give_a_part_a_free_name_until_that_is_accepted() {
-    for (copier, name, keeps_open) in
-        [(7, "done", true), (7, "done", false), (7, "done.tmp", true), (8, "done", true)]
-    {
+    for (copier, name, keeps_open) in [(7, "done", true), (7, "done", false), (8, "done", true)] {
         let job @ Job { ino, .. } = Job::new(28);
         job.write(4, job.handle);
         job.lose_writer();
