@@ -115,3 +115,10 @@ Its own errand had mostly hidden that, until rule 4 had errands voided beside a 
 Two more ways to a wrong record of the kernel's rights were found by reading, and no test forces them:
 - `generic_fillattr` takes no lock, and `fuse_change_attributes_common` sets the mode that `stat` shows after the `atime`. So a stamp now stands for its answer's rights, not for those seen beside it. This was the first guess, and is not what the test shows.
 - A look that comes back late overwrote the record of a later answer. It now leaves the rights unknown.
+
+## Two synchronous writes at the end waited for each other
+`async_appends_race.py ring_write` hung once. On eight cores with sixteen copies and full logs, 48 runs of 48 hung.
+Each write's save waited for the other kernel's size to rise, and a write that grows its file forbids that until it is answered.
+A direct append was exempt from that rule, but only by its flags. Now any direct write that lands at the end is.
+
+**Wrong guess.** That the circle went through the inode's lock, since both nodes had an errand waiting for it.

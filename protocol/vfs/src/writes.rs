@@ -251,8 +251,8 @@ impl Vfs {
                 true => Saving::Now,
                 false => Saving::Later,
             };
-            let _appending = (flags.direct && place == Place::End).then(|| pages.padding.begin_append());
             let is_at_end = start == self.client.size(vnode.ino());
+            let _appending = (flags.direct && is_at_end).then(|| pages.padding.begin_append());
             let may_be_first = may_go_on && (is_at_end || saving == Saving::WithNext);
             // Its call has not been looked at, since `RWF_APPEND` makes no difference to where it lands.
             let is_in_doubt = flags.direct && place != Place::End && is_at_end && len >= REQUEST_PAGES_MIN;
