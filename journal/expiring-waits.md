@@ -21,6 +21,7 @@ This lists the timers of `protocol/vfs` and `protocol/fs` by what follows when t
 | A save, for a stalled thread on another machine, 2 to 60 s (`reach_for_save`) | It goes on waiting (`steps.rs`). |
 | A recall and a commit, for the rest of a write in place (`Vfs::pause`, `await_piece`) | They wait as for an append (`turns.rs`). |
 | `stat`, for the kernel's size, 10 s (`reach_for_stat`) | It shows the kernel's size, since the save that has changed it has not returned. After an absence it fails. |
+| Another machine's truncation, for the calls here that may go by the old size, 20 ms (`await_former_ends`, and `lower_later`, which did not wait) | It goes on waiting, unless the lock's holder may be waiting too (`await_lock`, `ends.rs`). The first search missed this one. A starved errand then made a write fail with `EINTR` after the truncation had returned, which CI met once in `unseen_write_after_a_truncation.py`. Curing the 20 ms alone was not enough: with stalls of up to 600 ms, most seeds still failed. A lengthening keeps the 20 ms, since a stalled append must hold up no other machine (`appends.rs`); a write that meets it is within the limit W18. |
 | `lower_before_append`, `lower_amid_write` and `regain_token` | They go on waiting. A pause ends after 4 s, so that programs can be killed, and a fill may then be refused. |
 
 ## Still going on with the work undone

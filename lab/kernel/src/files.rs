@@ -242,6 +242,11 @@ impl File {
         self.write_with(SystemCall::PLAIN_WRITE, self.opened.flags.append, offset, data.into()).await
     }
 
+    /// A write whose system call the node cannot look at.
+    pub async fn write_unseen(&self, offset: u64, data: impl Into<Bytes>) -> Result<()> {
+        self.write_with(SystemCall::UNSEEN, self.opened.flags.append, offset, data.into()).await
+    }
+
     /// A write after `fcntl` has added `O_APPEND`.
     pub async fn append(&self, data: impl Into<Bytes>) -> Result<()> {
         self.write_with(SystemCall::PLAIN_WRITE, true, 0, data.into()).await

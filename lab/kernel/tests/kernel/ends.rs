@@ -1,6 +1,7 @@
 //! Races at a file's end that `stress` meets only once in hundreds of seeds.
 
 use std::cell::Cell;
+use std::rc::Rc;
 use std::time::Duration;
 
 use futures::FutureExt;
@@ -109,5 +110,20 @@ fn an_append_that_aims_past_a_truncation_in_a_lapse_has_no_fill_refused() {
         world.heal();
         finish(world, &running);
         assert_eq!(here.computer.host().meters().count("mount_fills_refused"), 0);
+    });
+}
+
+#[test]
+fn a_write_that_begins_after_another_machines_truncation_is_not_refused() {
+    for_each_seed_with(10 * STALL_MAX, |_, stations, _| {
+        let (here, there) = (&stations[4], &stations[0]);
+        for path in saved_files(there) {
+            let log = Rc::new(open(here, path, flags(AccessMode::WriteOnly)));
+            here.on(&log, async |it| it.write(OLD_END, vec![2]).await.unwrap());
+            there.on(&Rc::new(open(there, path, flags(AccessMode::WriteOnly))), async |it| {
+                it.truncate(0).await.unwrap()
+            });
+            here.on(&log, async |it| it.write_unseen(OLD_END + 1, vec![3]).await.unwrap());
+        }
     });
 }

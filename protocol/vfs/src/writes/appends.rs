@@ -67,6 +67,10 @@ impl FormerEnds {
             .min()
     }
 
+    pub fn has_any_above(&self, size: u64) -> bool {
+        self.sizes.borrow().iter().any(|sizes| sizes.borrow().iter().any(|it| *it.0.end() > size))
+    }
+
     /// Waits until no call that begins from now on is in doubt.
     pub async fn passed(&self) {
         self.changed.wait_until(|| self.is_locked.get() || self.sizes.borrow().is_empty()).await
