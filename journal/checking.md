@@ -1427,7 +1427,7 @@ Their verdicts are below.
 - `a_mapping_reaches_all_that_has_been_seen_of_a_write_that_has_not_returned` runs on both mounts. It needs real-time priority, as before.
 
 ## The model of backups took a directory's time too early
-This is not yet judged.
+Judged later: as strict. The lag was allowed then, and only the order of two looks has changed.
 `backups_and_restores_against_a_model.py` failed once, because two directories were later in the backup than in the model.
 `describe` in `lab/outside/archive.py` asked for a directory's time before it listed it, and the manual lets that lag by a second. After 60 changes on another machine, that order gave 59 old times, and listing first gave none.
 It now lists first. Its comparisons, draws and faults are the same.
@@ -1622,7 +1622,7 @@ A marked file now gets no free name until an `fsync` has reported it ([why](new-
 | `pages_behind_many_unanswered_fills_and_dirty_pages_are_not_stale` | It demanded `EIO` for stores beside a save to other bytes. It now demands those stores, and the new bytes from that file's copy too. | Stricter. |
 | The three scenarios of dirty pages in `stores.py` | Brought back, without a pause of 0.5 s for the guard. | As strict as they were. |
 | The cases of `getcwd`, paths in `/proc`, `FIONREAD` and a new owner on an absent node | `what_linux_gives_unasked_is_old_at_worst_and_comes_right_by_itself` replaces them, for a pause, a cut and a crash. Each answer must be the old or the new one, and become the new with no other call. | As strict, for the changed rule. A node that is away with its keeper is no longer tried. |
-| `an_unwritten_store_does_not_undo`, `live_stores_beside_one_that_goes`, `written_pages.py`, `stores_undo_saves.py`, `held_copies.py`, `hold_limits.py` and `late_stores` of `aimed.py` | Not tightened yet. They still allow an error for an absent machine's stores, which is now right only without a copy of the page. | Looser than on the former mount |
+| `an_unwritten_store_does_not_undo`, `live_stores_beside_one_that_goes`, `written_pages.py`, `stores_undo_saves.py`, `held_copies.py`, `hold_limits.py` and `late_stores` of `aimed.py` | They went on allowing an error for an absent machine's stores, which is now right only without a copy of the page. | Looser than on the former mount, and [mostly put back](#what-was-still-looser-at-edfbd391). |
 | The cases of L41, W4, W5 and W15 that show their bug | Marked as limits. No script has changed. | Accepted. None was `fixed`, and [their arguments hold](limits-checked.md), W15's in part. |
 
 ## Tests that changed when writes to other bytes were kept
@@ -1788,5 +1788,36 @@ A save waits for another machine's cached write that stands still. Tests that ho
 ## Copies of a part
 | Test | Change | Verdict |
 |---|---|---|
-| `copies_that_still_publish_a_part.py` | It was `open` at 0b44131a, and then `fixed` by a guess that [failed other calls](new-names.md). Four of its ways stay `fixed`, and two are a case of their own, which is `open`. | Unjudged |
-| `nor_does_it_give_a_part_a_free_name_until_that_is_accepted` | Its copy to a temporary name is gone. That way is open again, and the `roundabout` case expects it to fail. | **Looser.** Unjudged |
+| `copies_that_still_publish_a_part.py` | It was `open` at 0b44131a, and then `fixed` by a guess that [failed other calls](new-names.md). Four of its ways stay `fixed`, and two are a case of their own, which is `open`. | Accepted. The case is the same, only split, and none of its ways was held at 0b44131a. |
+| `nor_does_it_give_a_part_a_free_name_until_that_is_accepted` | Its copy to a temporary name is gone. That way is open again, and the `roundabout` case expects it to fail. | **Looser** than for an hour, and accepted: the test is newer than 0b44131a, the rule that it held was wrong, and W19 has a row and a failing case. |
+
+## What was still looser at edfbd391
+A model that wrote none of the product went through the rows above that were unjudged or looser. It put each assertion back and ran it. Those that it kept passed twenty times of twenty.
+
+| Test | What was done | Verdict |
+|---|---|---|
+| `written_pages.py through_a_pause`, `stores_undo_saves.py`, `held_copies.py`, `hold_limits.py` | An absent node's `close` and copies must succeed again beside a save of other bytes. | As strict as on the former mount. |
+| `live_stores_beside_one_that_exits` | Put back, it failed every time. The other machine *stores* to the page there, and that counts as a change of all of it. With a `write` in its place the store is kept. | The excuse hid a bug, N370. |
+| `an_unwritten_store_does_not_undo…` in `data.py` | Nothing. The save overwrites the stored bytes, so `EIO` is what the manual says. | As strict. |
+| `stopped_mount_point.py` | It looks for mounts that pile up again. | As strict, for what is left of the mechanism. |
+| The two scenarios of a holder's children in `holders.py` | The stranger has the holder's user again. | As strict as on the former mount. |
+| `unseen_orphan.py` and `strangers_to_a_lost_lock.py process` | With one user they fail: their stranger gets `EIO`. The other 20 cases that use `users.py` passed so, once. | **Looser,** and left so. The manual counts a program that cannot be told from the holders as one, if it has their user. |
+| `killed_waiters.py`, behind a buffered write | Nothing. [Its cure is none](limits-checked.md#a-third-reading). | Accepted as a limit. |
+
+Still looser, and not mended: the users of `lab/check` and `storm.py`; the excuse for an absent node's save in `lab/check` and `lab/differential`; `late_stores` in `aimed.py`; the skip that the mount decides; and the planted bugs that went with the former client.
+
+### Three tests whose names have gone
+| At 0b44131a | Now | Verdict |
+|---|---|---|
+| `a_file_whose_writer_has_dropped_writes_replaces_no_other_but_can_be_moved` | `nor_does_one_whose_writer_has_dropped_writes` | Stricter. It has the same seed and every assertion, and also demands that a free name and a link are refused before the report. |
+| `a_new_name_or_path_for_such_a_file_is_not_refused_and_its_mark_goes_with_it` | `such_a_file_gets_a_new_path_at_once_and_a_new_name_only_after_a_report` | As strict, for the changed rule. The old one demanded that a part gets a free name, against P7. The directory must still move at once, and none of the three files may replace another. |
+| `every_case_keeps_to_its_mark` | `fixed_cases_pass` and `other_cases_keep_to_their_marks` | Every case is in one of the two. Stricter for a `fixed` case, which has one try. An `open` case that passes now fails only the long tests, and is listed as stale; that guards no promise. |
+
+### The promises that were reworded
+| | Change | Verdict |
+|---|---|---|
+| P5 | One version for each `read` now takes `O_DIRECT`. The order of writes is spelt out. | Accepted: the first of the changed rules. The second part is stronger. |
+| P7 | A link's target. | The same. |
+| P14 | History within its reserve can make a save fail. | **Weaker,** and neither a changed rule of the mount nor a limit. It follows from [the reserve](history-reserve.md), since no disk can both keep history and give all its room to saves. Accepted, because `df` counts that room as used, so P22 stands, and the changelog gives `reserve 0%` for the former promise. |
+| P16 | It names `EAGAIN` through io_uring, and a killed program that waits behind a live one. | No weaker. The text of 0b44131a had both, below its table, and both are [checked limits](limits-checked.md). "One exception" leaves out the open bug H12. |
+| P18 | Open files outlive their node, where they gave errors. | Stronger. "No old bytes" is unchanged. |

@@ -35,3 +35,10 @@ The arguments in [limits-of-linux.md](limits-of-linux.md), [limits-of-room.md](l
 
 ## A wrong guess
 A `fuseblk` mount looked like a cure for L12, since a comment in `fuse_file_release` says that its release is synchronous. The code below it does that only for virtiofs, and a write-back holds the file open in any case.
+
+## A third reading
+Another model, which wrote none of the product either, judged these as they were proposed.
+
+| Id | The argument | Verdict |
+|---|---|---|
+| N181, behind a buffered write | The cure above: answer the write while its node is away, so that it gives up the inode's lock. | **The limit holds.** The node could not tell whether such a write came before or after a save that another machine makes meanwhile, so it would have to drop it. A live program's call that now waits and succeeds would lose its bytes, to let a dead one end sooner. `fsync` and `O_DSYNC` would keep the lock anyway. |

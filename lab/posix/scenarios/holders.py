@@ -74,7 +74,7 @@ def giving_up_a_lock_saves_the_holders_other_files(a, b, *_):
 def children_of_a_holder_change_nothing_once_its_lock_is_lost(a, b, *_):
     for name in "0", "1", "2", "3", "data":
         (a / name).write_text("old")
-    shells, stranger = holding_shells(a), Shell(a, user=STRANGER)
+    shells, stranger = holding_shells(a), Shell(a)
     with down(0, by="pause"):
         sh("for lock in 0 1 2 3; do flock $lock true; done; echo -n fresh > data", cwd=b)
     for number, shell in enumerate(shells):
@@ -93,7 +93,7 @@ def children_of_a_holder_change_nothing_once_its_lock_is_lost(a, b, *_):
 def children_of_a_holder_change_nothing_after_a_restart(a, b, *_):
     for name in "0", "1", "2", "3", "released", "data":
         (a / name).write_text("old")
-    shells, stranger = holding_shells(a), Shell(a, user=STRANGER)
+    shells, stranger = holding_shells(a), Shell(a)
     assert stranger.does("exec 9< $d/released; flock 9; flock --unlock 9")
     for _ in range(2):
         restart_and_lose(b, [(name, "flock") for name in "0123"])

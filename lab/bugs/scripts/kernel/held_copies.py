@@ -7,8 +7,6 @@ from programs import *
 import resource, socket, subprocess
 
 NEW = b"new"
-# The store has been overtaken, so its file fails there. A program that has failed says nothing.
-RIGHT = [repr(NEW), ""]
 
 
 def by_splice(fd):
@@ -56,7 +54,7 @@ def copies_through_a_pause(cluster, a, b, prepare_looks):
     programs = prepare_looks()
     storer = store()
     pause(cluster, b), [it.go() for it in programs.values()], time.sleep(2), cluster.signal(0, signal.SIGCONT)
-    wrong = {name: found for name, it in programs.items() if (found := it.answer()) not in RIGHT}
+    wrong = {name: found for name, it in programs.items() if (found := it.answer()) != repr(NEW)}
     storer.go()
     return wrong, f"of {len(programs)} copies, these did not give the saved bytes: {wrong}"
 

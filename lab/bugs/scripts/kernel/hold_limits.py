@@ -33,7 +33,7 @@ def paused(cluster, b, start_storer, *to_be_held):
 def copy_through_a_pause(cluster, b, start_storer, program):
     with paused(cluster, b, start_storer):
         program.go(), time.sleep(2)
-    return (found := program.answer()) not in [repr(NEW), ""], f"the copy gave {found}"
+    return (found := program.answer()) != repr(NEW), f"the copy gave {found}"
 
 
 def taken_descriptor(cluster, a, b, c):

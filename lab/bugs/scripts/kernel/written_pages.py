@@ -89,8 +89,7 @@ def through_a_pause(cluster, a, b, c):
     save(b, b"N" * 1000, 2000)
     time.sleep(2)
     cluster.signal(0, signal.SIGCONT)
-    # The store has been overtaken, and fails.
-    libc.close(fd)
+    os.close(fd)
     return verdict(c)
 
 

@@ -3,7 +3,7 @@
 Node 1 writes 8 bytes, with fsync. Node 0 never stores to those. Node 2 reads them at the end.
 Give the names of cases to run only those. Exits 1 if a saved write is lost, 0 if none is, 2 if the case could not be set up.
 """
-import contextlib, ctypes, mmap, os, shutil, signal, sys, tempfile, threading, time
+import ctypes, mmap, os, shutil, signal, sys, tempfile, threading, time
 from common import Cluster, say
 
 OLD, NEW = b"old-old-", b"SAVED!!!"
@@ -31,10 +31,7 @@ def read(c, name, at=0):
 
 
 def ending(c, name, fd, pages, at=0):
-    for close in pages.close, lambda: os.close(fd):
-        # The stores of a node that was away fail.
-        with contextlib.suppress(*[OSError] * (name == "paused")):
-            close()
+    pages.close(), os.close(fd)
     return read(c, name, at) != NEW, f"node 2 reads {read(c, name, at)}"
 
 
