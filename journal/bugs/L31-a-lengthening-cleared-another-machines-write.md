@@ -37,3 +37,13 @@ Since then only the ends of a hole are gaps, and those loads still damage nothin
 
 ## Later
 The fixes of [L32](L32-a-lengthening-cleared-its-new-last-page.md) and [L33](L33-stores-into-a-new-hole-were-lost.md) keep the caller from clearing anything. Fills now wait only at the ends of a hole whose caller the guard cannot catch.
+
+## It came back on the present mount
+**How it showed.** `writes_into_new_holes.py at_the_end` failed once among the fixed cases. Run for three times as long, four at a time, it failed in 13 runs of 16. All 28 damaged saves followed an `ftruncate`, and none an `fallocate`.
+
+**Cause.** This mount raises the size before it answers, so that the caller clears nothing. But a truncation holds write-backs back, so a dirty last page cannot go, and the size cannot rise. The caller then clears from the old end on.
+A recall was meant to wait for such a caller, but that was noted only after the 20 ms of trying. In a trace, each recall came 5 ms into them. Its drop ended just after the answer, a fill brought the other machine's bytes, and the caller zeroed them.
+
+**Fix** (`writes/holes.rs`). A recall waits from the start of the try. That alone is not enough, since one that comes while the truncation is being saved cannot wait. So the gap is noted, and a fill with bytes in it lets the caller pass first, as for an overtaken hole.
+The test in `lab/kernel`'s `holes.rs` stops the caller at each step, and fails without this.
+Afterwards, none of 18 such runs had a damaged save.

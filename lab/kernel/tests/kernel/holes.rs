@@ -84,3 +84,36 @@ fn a_lengthening_across_a_lapse_clears_no_other_machines_save() {
         assert_eq!(saved, [2; 100]);
     });
 }
+
+/// The other machine writes as soon as it sees the new size, which can be before the caller has its answer.
+#[test]
+fn a_lengthening_beside_a_dirty_last_page_clears_no_save_that_follows_it() {
+    at_each_step(|scene @ &Scene { world, here, there, path, .. }| {
+        there.save(path, [1; 100]);
+        let file = Rc::new(scene.open(flags(AccessMode::ReadWrite)));
+        let mapper = here.run(async move |it| it.open(path, flags(AccessMode::ReadWrite)).await.unwrap());
+        let (mapper, host) = (Rc::new(mapper), there.computer.system());
+        here.on(&mapper, async |it| it.store(0, &[3]).await.unwrap());
+        let saved = start_as(there, 0, async move |it| {
+            let file = it.open(path, flags(AccessMode::WriteOnly)).await.unwrap();
+            while file.stat().await.unwrap().size == 100 {
+                host.sleep(Duration::from_micros(100)).await;
+            }
+            file.write(100, vec![2; 100]).await.unwrap();
+            file.close().await.unwrap()
+        });
+        let (stop, lengthened) = scene.stop(async move |_| file.truncate(200).await);
+        scene.returns(&saved);
+        let storer = mapper.clone();
+        let stored = start(here, async move { storer.store(1, &[3]).await });
+        world.run_for(Duration::from_millis(100));
+        drop(stop);
+        scene.finish(lengthened).unwrap();
+        scene.finish(stored).unwrap();
+        scene.finish(saved);
+        assert_eq!(here.on(&mapper, async |it| it.load(100, 100).await.unwrap()), [2; 100]);
+        here.on(&mapper, async |it| it.store(2, &[3]).await.unwrap());
+        let seen = there.on(&there.open(path), async |it| it.read(100, 100).await.unwrap());
+        assert_eq!(seen, [2; 100]);
+    });
+}

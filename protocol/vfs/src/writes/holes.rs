@@ -56,16 +56,14 @@ pub(crate) struct Hole {
     round: RefCell<Option<Shared<Finished>>>,
 }
 
-impl Hole {
-    /// Whether its caller would zero any of these bytes in a page that it keeps. They start at `offset`.
-    fn would_clear_data(&self, offset: u64, bytes: &Rope) -> bool {
-        let Range { start, end } = self.bytes;
-        let ends =
-            [start..end.min(start.next_multiple_of(PAGE_BYTES)), start.max(end - end % PAGE_BYTES)..end];
-        let index = |at: u64| at.saturating_sub(offset).min(bytes.len() as u64) as usize;
-        ends.iter().any(|it| bytes.slice(index(it.start)..index(it.end)).to_bytes().iter().any(|&it| it != 0))
-    }
+/// Whether a caller that clears this range would zero any of these bytes in a page that it keeps. They start at `offset`.
+fn would_clear_data(&Range { start, end }: &Range<u64>, offset: u64, bytes: &Rope) -> bool {
+    let ends = [start..end.min(start.next_multiple_of(PAGE_BYTES)), start.max(end - end % PAGE_BYTES)..end];
+    let index = |at: u64| at.saturating_sub(offset).min(bytes.len() as u64) as usize;
+    ends.iter().any(|it| bytes.slice(index(it.start)..index(it.end)).to_bytes().iter().any(|&it| it != 0))
+}
 
+impl Hole {
     /// Where its part of `bytes` starts, and what the file had there. `bytes` starts a page.
     async fn replaced_in(&self, bytes: Range<u64>) -> Result<(u64, Rope)> {
         let (start, end) = (self.bytes.start.max(bytes.start), self.bytes.end.min(bytes.end));
@@ -78,6 +76,8 @@ impl Hole {
 #[derive(Default)]
 pub(crate) struct Clearing {
     hole: RefCell<Option<Rc<Hole>>>,
+    /// From the kernel's end to the file's, if a caller is to raise the size by itself. It then clears these bytes.
+    gap: RefCell<Option<Range<u64>>>,
     ended: Signal,
 }
 
@@ -97,6 +97,7 @@ impl Clearing {
     }
 
     pub fn end(&self) {
+        self.gap.take();
         self.hole.take().inspect(|_| self.ended.notify());
     }
 
@@ -188,8 +189,14 @@ impl Vfs {
     pub(crate) async fn lengthen_first(&self, pages: &Rc<FilePages>, attr: &Attr) {
         let (vnode, stores) = (pages.vnode(), &pages.writing.stores);
         let old_end = *self.kernel_sizes(vnode).start();
+        // A recall that comes meanwhile waits for the caller, in case the size cannot be raised.
         let is_clearing = &pages.writing.pauses.is_clearing;
-        scopeguard::defer!(is_clearing.update(|is| is || *self.kernel_sizes(vnode).start() < attr.size));
+        let was_clearing = is_clearing.replace(true);
+        scopeguard::defer! {
+            let gap = *self.kernel_sizes(vnode).start()..attr.size;
+            is_clearing.set(was_clearing || !gap.is_empty());
+            pages.writing.clearing.gap.replace(Some(gap).filter(|it| !it.is_empty()));
+        }
         if old_end >= attr.size || !stores.has_mapper() && !self.handles.has_reader(vnode) {
             return;
         }
@@ -280,6 +287,20 @@ impl Vfs {
         round.get_or_insert_with(|| next.boxed_local().shared()).clone()
     }
 
+    /// For a fill with another machine's bytes, which a caller would clear. That may be waiting for this very page. But the first
+    /// fill since a sweep is a read ahead, so the kernel asks again once the caller has passed.
+    async fn let_caller_pass(
+        &self,
+        pages: &FilePages,
+        asked: &Range<u64>,
+        passed: impl Future<Output = ()>,
+    ) -> Result<()> {
+        self.host.timeout(PATIENCE, passed).await.map_err(|_| {
+            tracing::warn!(ino = %pages.vnode().ino(), ?asked, "a page was refused, since a call here would clear it");
+            Error::Interrupted
+        })
+    }
+
     /// What a fill must give instead of the present `bytes`. `begun` is [`Clearing::begun_in`] from when it arrived.
     pub(crate) async fn hide_hole(
         &self,
@@ -288,15 +309,13 @@ impl Vfs {
         bytes: Rope,
         begun: &Option<Rc<Hole>>,
     ) -> Result<Rope> {
+        if pages.writing.clearing.gap.borrow().iter().any(|gap| would_clear_data(gap, asked.start, &bytes)) {
+            self.let_caller_pass(pages, asked, self.pass_lock(pages.vnode())).await?;
+        }
         let Some(hole) = pages.writing.clearing.hole_in(asked) else { return Ok(bytes) };
         if hole.is_overtaken.get() {
-            // The first fill since the sweep is a read ahead, so the kernel asks again once the caller has passed.
-            if hole.is_answered.get() && hole.would_clear_data(asked.start, &bytes) {
-                self.host
-                    .timeout(PATIENCE, self.until_cleared(pages, &hole))
-                    .await
-                    .inspect_err(|_| tracing::warn!(ino = %pages.vnode().ino(), ?asked, "a page was refused, since a hole's caller would clear it"))
-                    .or(Err(Error::Interrupted))?;
+            if hole.is_answered.get() && would_clear_data(&hole.bytes, asked.start, &bytes) {
+                self.let_caller_pass(pages, asked, self.until_cleared(pages, &hole)).await?;
             }
             return Ok(bytes);
         } else if begun.as_ref().is_some_and(|it| Rc::ptr_eq(it, &hole)) {
