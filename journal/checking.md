@@ -1821,3 +1821,8 @@ Still looser, and not mended: the users of `lab/check` and `storm.py`; the excus
 | P14 | History within its reserve can make a save fail. | **Weaker,** and neither a changed rule of the mount nor a limit. It follows from [the reserve](history-reserve.md), since no disk can both keep history and give all its room to saves. Accepted, because `df` counts that room as used, so P22 stands, and the changelog gives `reserve 0%` for the former promise. |
 | P16 | It names `EAGAIN` through io_uring, and a killed program that waits behind a live one. | No weaker. The text of 0b44131a had both, below its table, and both are [checked limits](limits-checked.md). "One exception" leaves out the open bug H12. |
 | P18 | Open files outlive their node, where they gave errors. | Stronger. "No old bytes" is unchanged. |
+
+## A real `.snapshot`
+| Test | Change | Verdict |
+|---|---|---|
+| `forged_snapshot_is_found_afterwards.py` | It followed a step by hand, which is gone. The history must now show with no step, for a directory and a link, and what was stored must be within reach. | Unjudged |

@@ -33,10 +33,39 @@ So they are dropped, and the mappings go on with the saved bytes. The pages must
 
 **Wrong guess.** The first version did so only for a buffer with nothing but stores. The scripts' buffers also had the write that had filled the cluster, so their programs still died.
 
+## Whose writes an unlock saves (N262)
+It saved those of the lock's user and of root. A child that ran as a third user was missed, and the next holder could read the old bytes for a second.
+
+| Option | Verdict |
+|---|---|
+| Look at the lineage of other users' writers | An `flock` mostly goes with a `close` or an exit. By then no ancestor has the descriptor, and the child may have another parent. Not built. |
+| **Save all that the machine has** | Chosen. It is what root's unlocks did already, so it brings no new kind of wait. |
+
+Lineage now decides only whose *failure* fails the unlock, so a full cluster does not cost another user's job its stores.
+The cost is reasoned: an unlock also waits for other users' unsaved writes, which are at most a second old, and sweeps their writable mappings.
+
+## What Linux hides (N212)
+**Pages.** `filemap_map_pages` and `filemap_splice_read` use any page that is up to date, with no request. Two programs that opened a file before the loss have one inode, and so one copy. When the stranger asks for a changed page, there are four answers.
+
+| Answer | Cost |
+|---|---|
+| Refuse it | Every job that shares a texture with the holder fails. That is the bug L26, which was fixed. |
+| Keep it waiting | The page stays locked, so each save to the file waits, on every machine, for as long as the holder lives. |
+| Kill the holders | An artist loses all that is in memory, for a page that the program may never touch. |
+| **Give it** | The holder may see the latest saved bytes. It can change nothing, and its unlock fails. |
+
+A second inode for those who open the file later would split the machine's shared mappings of one file in two.
+One form could be cured: the holder could *open* a changed file after the loss, and map what a stranger had read. That `open` now fails, as each read through it did. One for writing only still works, so that `flock -u 9 2>>log` runs.
+
+**Heirs.** `mmap` and `fork` send no request, and a write-back names no process. The only record of who has a mapping is `/proc/PID/maps`.
+- A child that was sent a stranger's descriptor can map it, store, and unmap it while the node is away. Nothing is then left to read. To count every store on the machine as the holder's would drop other jobs' work.
+- An orphan's untouched mapping could be found there, but only by reading the maps of every program that calls, and of its ancestors. That takes `mmap_lock`, which `munmap` holds in `fuse_vma_close` while it waits for the very write-back that is being judged.
+  A time limit would have to count that stranger as a holder, and drop its stores. The reader can also make the last `mmput`, so that an exit does not wait for its stores (L41). Both would lose innocent programs' data more often than such an orphan exists.
+- That no process has the descriptor proves no mapping: it is also so while a holder exits, which is what most do next.
+
 ## What is left
 - Two programs' unsaved writes to one file share their batches, and are dropped together (L26).
-- An unlock still saves by user, which is more than is needed, but for a descendant that runs as a third user who is not root. Its writes are saved a second later.
-- A descendant of the taker that is *sent* another program's descriptor, and stores through it, is missed. So is an orphan that keeps an `flock` only by a mapping that it has never touched.
+- The limit N212, which is argued below.
 
 ## Tests
-`jobs.rs` in the client's tests; the cases of W21, W24 and L30; `a_lost_lock_stops_its_holder_and_no_other_job_of_its_user`.
+`jobs.rs` and `holders.rs` in the client's tests; the cases of N212; the cases of W21, W24 and L30; `a_lost_lock_stops_its_holder_and_no_other_job_of_its_user`.

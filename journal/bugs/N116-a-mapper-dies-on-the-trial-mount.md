@@ -15,3 +15,5 @@ By reading, a commit of the default mount has then overtaken this node's basis. 
 
 The first mix was not kept, so `upgrade/mapper_writes_from_its_mapping.py` was written from this page. It held in seven runs of seven beside three nodes of 0b44131a's default mount, and in seven of seven with this mount alone.
 It has never shown the bug, so that is weak evidence. If the reading above is right, the bug needs a node of that mount, and so ends with the upgrade.
+
+N310 has the same signs, a fence of the whole file with that one warning, and needs no node of the former mount: the reaper deleted segments that a mapper had pinned. It may be the cause. With no test that shows N116, that is a guess.

@@ -14,5 +14,7 @@ Samba keeps an open file's time with its share modes, and answers from there.
 ## Fix
 The recipe turns off `smbd search ask sharemode` and `smbd getinfo ask sharemode`. The case `listing` shows the first.
 
-## Still open
-Samba's `open_file_ntcreate` takes that time whatever its settings, so the answer to an open is still old with 4.17. It asks larkfs nothing more, so only another Samba can cure it.
+## What is left is Samba's
+In the source of 4.17.12, `open_file_ntcreate` (source3/smbd/open.c, line 4298) replaces the time that `stat` gave by `get_share_mode_write_time`, under no condition or setting.
+That gives `old_write_time`, which `fresh_share_mode_lock` sets at the file's first open, and which only an SMB client's own change of the time renews. The answer to the open is made from that copy, with no further `stat`.
+So no file system can cure it, and the case `local` shows the same on a local disk. Samba's commit b6c8d5d8291, "implement modern write time update logic", ends it: the function is in 4.22.0, and gone from 4.23.0. That release was read, and not run.

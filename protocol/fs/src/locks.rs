@@ -7,6 +7,7 @@ mod closes;
 mod shared_memory;
 mod waits;
 
+use std::collections::BTreeSet;
 use std::ops::Range;
 use std::rc::Rc;
 use std::time::Duration;
@@ -222,7 +223,7 @@ impl Locks {
             |it: &&Holding| !lock.exclusive && it.within(&lock.range).any(|held| held.exclusive);
         let weakened = file.locks.borrow().of(lock.owner).filter(is_weakened).map(|holding| holding.user);
         match weakened {
-            Some(user) => self.save_changes_of(user, ino, false).await?,
+            Some(user) => self.save_changes(user, ino, false).await?,
             None => match self.writer.commit_writes(ino).await {
                 // If any of those writes were this handle's, it fails below.
                 Err(Error::LockLost) => {}
@@ -270,53 +271,54 @@ impl Locks {
         }
     }
 
-    /// Saves the `locked` file, and every change that `user` has made to others. If the lock `is_going`, writes that find no
-    /// room are given up: they must not land later, under somebody else's lock.
-    async fn save_changes_of(&self, user: User, locked: Ino, is_going: bool) -> Result<()> {
-        self.session.await_changes_of(user).await;
+    /// Saves every change that has been made on this machine, since a holder's heirs may run as any user, and may have
+    /// ended. If the lock `is_going`, its writes that find no room are given up: they must not land under somebody else's.
+    async fn save_changes(&self, user: User, locked: Ino, is_going: bool) -> Result<()> {
+        self.session.await_changes_of(User::ROOT).await;
         // A mapping is often an index, which programs read without the lock. So what it points to is saved first.
-        let written = self.save_writes_of(user, locked, is_going).await;
-        let is_mapper = |opened: &Rc<OpenFile>| opened.user.is_some_and(|it| it.counts_as(user));
+        let written = self.save_writes(user, locked, is_going).await;
         let mut mapped = self.files.all();
         mapped.retain(|file| {
-            let relies = |it| file.ino == locked || file.sharing.get() == Sharing::No && is_mapper(&it);
-            self.files.present_and_former_mappers(file).any(relies)
+            (file.ino == locked || file.sharing.get() == Sharing::No)
+                && self.files.present_and_former_mappers(file).next().is_some()
         });
         if mapped.is_empty() {
             return written;
         }
         join_all(mapped.iter().map(|file| self.session.collect_stores(file.ino))).await;
-        let stored = self.save_writes_of(user, locked, is_going).await;
+        let stored = self.save_writes(user, locked, is_going).await;
         join_all(mapped.iter().map(|file| self.writer.await_others_pages(file.ino))).await;
         written.and(stored)
     }
 
-    async fn save_writes_of(&self, user: User, locked: Ino, is_going: bool) -> Result<()> {
+    /// Fails only for writes that may have been made under `user`'s lock.
+    async fn save_writes(&self, user: User, locked: Ino, is_going: bool) -> Result<()> {
         let files = self.writer.files_with_writes().into_iter().filter_map(|it| self.files.file(it));
-        let files = files.filter(|file| file.ino == locked || user.is_among(&file.buffer.borrow().users()));
         let saves = files.map(async |file| {
-            let committed = self.writer.commit_writes(file.ino).await;
-            if let Err(error @ (Error::NoSpace | Error::TooFewNodes)) = committed {
-                if file.ino != locked && self.has_only_strangers_writes(&file, locked).await {
-                    return Ok(());
-                }
-                if is_going && file.sharing.get() == Sharing::No {
-                    self.session.fence_but_for_mappings(&file, error).await;
-                }
+            let authors = file.buffer.borrow().users();
+            let Err(error) = self.writer.commit_writes(file.ino).await else { return Ok(()) };
+            let lacks_room = matches!(error, Error::NoSpace | Error::TooFewNodes);
+            let authors = if lacks_room { file.buffer.borrow().users() } else { authors };
+            // Linux does not say who has made a store.
+            let counts_by_user =
+                user.is_among(&authors) && (!lacks_room || authors.iter().any(|it| it.mapped.is_some()));
+            if file.ino != locked && !counts_by_user && !self.any_acts_for_lock(&authors, locked).await {
+                return Ok(());
             }
-            committed
+            if lacks_room && is_going && file.sharing.get() == Sharing::No {
+                self.session.fence_but_for_mappings(&file, error).await;
+            }
+            Err(error)
         });
         join_all(saves).await.into_iter().collect()
     }
 
-    /// Whether no program that acts for a lock on `locked` can have made any of the file's unsaved writes. Stores may be anybody's.
-    async fn has_only_strangers_writes(&self, file: &File, locked: Ino) -> bool {
+    async fn any_acts_for_lock(&self, users: &BTreeSet<User>, locked: Ino) -> bool {
         self.session.look_into_writers().await;
-        let (users, Some(locked)) = (file.buffer.borrow().users(), self.files.file(locked)) else {
-            return false;
+        let acts = |file: Rc<File>| {
+            file.locks.borrow().all().any(|(_, it)| self.session.any_acts_for(users, &file, it))
         };
-        users.iter().all(|it| it.mapped.is_none())
-            && !locked.locks.borrow().all().any(|(_, it)| self.session.any_acts_for(&users, &locked, it))
+        self.files.file(locked).is_none_or(acts)
     }
 
     /// Until the result is dropped, a successor would inherit only what `lessen` leaves. If it asked for more than the manager
@@ -336,7 +338,7 @@ impl Locks {
         if self.session.has_locks_in_doubt(file) {
             self.await_own_locks(file).await;
         }
-        let mut saved = self.save_changes_of(user, file.ino, true).await;
+        let mut saved = self.save_changes(user, file.ino, true).await;
         let _turn = file.lock_calls.take(1).await;
         self.session.sync_lease();
         if let Err(error @ (Error::NoSpace | Error::TooFewNodes)) = saved

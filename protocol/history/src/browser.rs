@@ -87,7 +87,7 @@ fn shown_ino(snapshot: Option<Epoch>, ino: Ino) -> Ino {
 }
 
 impl Browser {
-    pub const NAME: &[u8] = b".snapshot";
+    pub const NAME: &[u8] = Name::HISTORY;
     pub const ATTR_TIMEOUT: Duration = Duration::from_secs(60);
 
     pub fn new(history: History) -> Browser {

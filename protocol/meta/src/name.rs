@@ -12,6 +12,9 @@ use crate::Refusal;
 pub struct Name(SmallVec<[u8; 24]>);
 
 impl Name {
+    /// Under this, each directory shows its history.
+    pub const HISTORY: &[u8] = b".snapshot";
+
     pub const BYTES_MAX: usize = 255;
 
     pub fn new(bytes: &[u8]) -> Result<Name, Refusal> {

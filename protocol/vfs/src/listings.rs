@@ -11,6 +11,7 @@ use larkfs_fs::DirEntry;
 use crate::error::Result;
 use crate::ids::{Fh, Vnode};
 use crate::notes::{Note, Noted};
+use crate::reserved::relabelling;
 use crate::types::{OpenFlags, OpenReply, Origin};
 use crate::vfs::Vfs;
 
@@ -57,10 +58,13 @@ impl Vfs {
         mut fits: impl FnMut(&DirEntry) -> bool,
     ) -> Result<Vec<DirEntry>> {
         let mut entries = self.client.readdir(fh.handle(), offset, limit).await?;
-        if let Some(dir) = self.handles.vnode(fh) {
+        let dir = self.handles.vnode(fh);
+        if let Some(dir) = dir {
             self.check_sight_of_contents(origin, dir).await?;
         }
-        entries.truncate(entries.iter().take_while(|it| fits(it)).count());
+        let relabel = relabelling(&self.client, dir.map(Vnode::ino), &entries).await;
+        let shown = Vec::from_iter(entries.iter().cloned().map(relabel).take_while(|it| fits(it)));
+        entries.truncate(shown.len());
         // The node may end before this reply has reached the kernel.
         self.bookmarks.keep_only(fh, Some(offset));
         let room = NOTES_MAX.saturating_sub(self.bookmarks.count.get());
@@ -72,7 +76,7 @@ impl Vfs {
                 }
             }
         }
-        Ok(entries)
+        Ok(shown)
     }
 
     /// After the handles.

@@ -61,7 +61,7 @@ impl Vfs {
         }
     }
 
-    /// `SETLK` and `SETLKW` with `F_UNLCK`. All that the lock's user has written on this node is saved first.
+    /// `SETLK` and `SETLKW` with `F_UNLCK`. All that has been written on this node is saved first.
     pub async fn unlock(&self, _: Origin, fh: Fh, owner: LockOwner, range: Range<u64>) -> Result<()> {
         Ok(self.client.unlock(fh.handle(), owner, range).await?)
     }

@@ -1,8 +1,10 @@
 """One SMB client has a file open for reading while Linux saves it. Another client's next calls must give the new
-modification time. With `control`, the first client has closed the file before. With `listing`, only that is judged."""
+modification time. With `control`, the first client has closed the file before. With `listing`, only that is judged.
+With `local`, Samba exports a directory of the local disk instead."""
 
 import os
 import sys
+import tempfile
 import time
 from pathlib import Path
 
@@ -11,7 +13,11 @@ from gateway import READ, Gateway, own
 
 
 def case(cluster):
-    gateway, show = Gateway(cluster, cluster.mounts[0]), Path(cluster.mounts[1], "show")
+    exported, other_mount = cluster.mounts[:2]
+    if "local" in sys.argv:
+        exported = other_mount = tempfile.mkdtemp()
+        os.chmod(exported, 0o755)
+    gateway, show = Gateway(cluster, exported), Path(other_mount, "show")
     own(show), own(show / "texture", b"old")
     os.utime(show / "texture", (1e9, 1e9))
     held = gateway.client().open("show/texture", READ)
@@ -19,7 +25,7 @@ def case(cluster):
         held.close()
     (show / "texture").write_bytes(b"new")
     time.sleep(5)
-    saved, other = os.stat(f"{cluster.mounts[0]}/show/texture").st_mtime, gateway.client()
+    saved, other = os.stat(f"{exported}/show/texture").st_mtime, gateway.client()
     seen = [other.look("show/texture")[1], other.list("show")["texture"][1]]
     is_old = any(abs(it.timestamp() - saved) > 1 for it in seen["listing" in sys.argv :])
     say(

@@ -104,8 +104,8 @@ impl Session {
     pub fn fail_next_unlocks(&self, file: &File, users: &BTreeSet<User>) {
         for locked in self.0.files.all() {
             for holding in locked.locks.borrow_mut().all_mut() {
-                holding.has_dropped_writes |= locked.ino == file.ino
-                    || holding.user.is_among(users) && self.any_acts_for(users, &locked, holding);
+                holding.has_dropped_writes |=
+                    locked.ino == file.ino || self.any_acts_for(users, &locked, holding);
             }
             self.note_change_of_locks(&locked);
         }

@@ -68,6 +68,22 @@ impl Job {
     }
 }
 
+/// N262. Nothing says whose child a writer was once its parent has ended.
+#[test]
+fn an_unlock_first_saves_the_writes_and_stores_of_another_user() {
+    let job @ Job { data_file, locked, .. } = Job::new(22, WHOLE);
+    let array = job.ws[0].save(ROOT, "array", "old".into());
+    let open =
+        |ino, access| job.ws[4].run(async move |fs| fs.as_user(STRANGER).open(ino, access).await).unwrap();
+    let (written, mapped) = (open(data_file, Access::Write), open(array, Access::ReadWrite));
+    job.ws[4].fill(array, mapped).unwrap();
+    job.ws[4].kernel.store(array, |bytes| bytes.copy_from_slice(b"new"));
+    job.ws[4].write(written, Place::At(0), "new").unwrap();
+    job.ws[4].run(async move |fs| fs.unlock(locked, OWNER, WHOLE.range).await).unwrap();
+    job.cut_off();
+    assert_eq!([job.seen_elsewhere(), job.ws[2].read_all(job.ws[2].open(array, Access::Read))], ["new"; 2]);
+}
+
 #[test]
 fn every_way_of_giving_up_a_lock_first_saves_the_holders_other_files() {
     for way in 0..4 {
