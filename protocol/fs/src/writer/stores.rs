@@ -25,6 +25,9 @@ use crate::{Error, Place, Result};
 const COMPARED_IN_PLACE_BYTES_MAX: usize = 16 * KIB;
 /// After these, which take ten seconds, the bytes beneath the stores count as lost.
 const FETCHES_MAX: usize = 40;
+/// A buffered page takes twice its size, with its marks, and one that waits in the kernel's request only its size. Batches are
+/// saved one at a time, so there is no use in buffering more than two (journal/bugs/B12-memory-beyond-the-allowance.md).
+pub(super) const CHARGE_PER_BYTE: usize = 8;
 
 type Page = (u64, StoredPage);
 
@@ -65,8 +68,8 @@ impl Writer {
                 true => compare(),
                 false => host.blocking(Lane::Compute, compare).await,
             };
-            // The marks take as much memory as the bytes, and so do the merged pages.
-            let room = self.wait_for_room(&file, (3 * stores.bytes()).max(EDIT_CHARGE_BYTES_MIN)).await?;
+            let charge = (CHARGE_PER_BYTE * stores.bytes()).max(EDIT_CHARGE_BYTES_MIN);
+            let room = self.wait_for_room(&file, charge).await?;
             let mappers = self.files.mappers(&file);
             self.session.look_into(mappers.iter().filter_map(|it| it.mapper()), Look::Recent).await;
             // Two holders that add one to the same count store the same bytes, and the later has lost its lock.

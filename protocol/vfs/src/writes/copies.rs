@@ -6,6 +6,7 @@
 
 use std::cell::RefCell;
 use std::collections::BTreeMap;
+use std::iter::repeat;
 use std::ops::Range;
 use std::rc::Rc;
 
@@ -36,20 +37,27 @@ pub(super) struct Earlier(BTreeMap<u64, Bytes>);
 impl Copies {
     /// The pages of `range` are clean, and hold `pieces` and then zeroes. They get no copy unless there is `room`.
     pub fn note_clean(&self, range: Range<u64>, pieces: &[Bytes], room: Option<&CopyRoom>) {
+        let is_zero = |piece: &Bytes| piece.chunks(PAGE).all(|page| *page == [0; PAGE][..page.len()]);
+        let copy = || if pieces.iter().all(is_zero) { Bytes::new() } else { pieces.concat().into() };
+        self.keep(range, pieces.iter().map(Bytes::len).sum(), room, copy);
+    }
+
+    /// Whatever `bytes` lacks of `len` is zeroes.
+    fn keep(&self, range: Range<u64>, len: usize, room: Option<&CopyRoom>, bytes: impl FnOnce() -> Bytes) {
         self.forget(&range);
-        let len = pieces.iter().map(Bytes::len).sum::<usize>().next_multiple_of(PAGE);
-        if let Some(permit) = room.and_then(|room| room.0.try_take(len)).map(Rc::new) {
-            let bytes = Bytes::from(pieces.concat());
-            let pages = bytes.chunks(PAGE).map(|page| (bytes.slice_ref(page), permit.clone()));
+        if let Some(permit) = room.and_then(|room| room.0.try_take(len.next_multiple_of(PAGE))).map(Rc::new) {
+            let bytes = bytes();
+            let pages = bytes.chunks(PAGE).map(|page| bytes.slice_ref(page)).chain(repeat(Bytes::new()));
+            let pages = pages.take(len.div_ceil(PAGE)).map(|page| (page, permit.clone()));
             self.0.borrow_mut().extend(range.step_by(PAGE).zip(pages));
         }
     }
 
-    /// It must be called in the kernel's order.
+    /// It must be called in the kernel's order. `data` is kept as it is, so it should own no more memory than it shows.
     pub(super) fn note_write_back(&self, offset: u64, data: &Bytes, room: &CopyRoom) -> Earlier {
         let range = offset..offset + data.len() as u64;
         let earlier = self.0.borrow().range(range.clone()).map(|(&at, it)| (at, it.0.clone())).collect();
-        self.note_clean(range, std::slice::from_ref(data), Some(room));
+        self.keep(range, data.len(), Some(room), || data.clone());
         Earlier(earlier)
     }
 
