@@ -1826,3 +1826,6 @@ Still looser, and not mended: the users of `lab/check` and `storm.py`; the excus
 | Test | Change | Verdict |
 |---|---|---|
 | `forged_snapshot_is_found_afterwards.py` | It followed a step by hand, which is gone. The history must now show with no step, for a directory and a link, and what was stored must be within reach. | Unjudged |
+
+## A slow disk beneath waiting writes
+`writes_beyond_a_share.py` has one more case, `slow_disk paused`, which allows 1,000 MiB as the unpaused forms do. Its other forms are unchanged.

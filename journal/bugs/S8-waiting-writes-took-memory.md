@@ -63,3 +63,21 @@ After every reading had been given its own thread, another tester appended 717 r
 - **`sendfile`, `splice`, AIO and io_uring** (`writes_beyond_a_share.py sendfile`). Their bytes are in a pipe, or at an address that no waiting call shows. To have the guard repeat a `sendfile`, or to put the bytes on the disk, was not tried.
 - **32-bit programs, programs that the node may not look at, and the later parts of an append whose descriptor is not at the end.** Not tried.
 - **The bound is for each user, and not for the node.** Several users can each make the node 512 MiB larger.
+
+## A disk that is only slow
+On the new mount, writes beyond the share go to `/var/tmp`, and were refused once 384 MiB of them were waiting for it. So every form of the test raced the disk, and `paused` once gave 81 `ENOMEM` on a busy host.
+The keeper paused for 5 ms after each write, which suits a disk of 200 MB/s, and the node did not pause at all.
+
+| Option | Verdict |
+|---|---|
+| A longer pause | Not built. Some disk is slower still. |
+| `FUSE_NOTIFY_RESEND` | Not built. It puts back all unanswered requests, also those that are half done, and needs Linux 6.9. |
+| **Leave requests in the kernel while over 192 MiB wait for the disk** (`spill/backlog.rs`) | Chosen. The bytes then stay in their programs. |
+
+The cost is that other users' requests wait behind those writes, for as long as the disk takes. So a disk that has finished nothing for 10 s is given up, and writes are refused as before.
+
+**That alone left 17 to 416 refusals.** We first blamed the look at a write's author, which comes before its share; to move that changed nothing.
+The cause is the bar. `fanotify_mark` checks the rights on the mount's root, and that request stands behind all the writes. So a lapse must take the whole queue at once, whatever the disk does.
+Only memory can then keep those writes from failing. A user may now be 1 GiB ahead of a disk that has not refused his bytes, and the 384 MiB are for those that it has refused. Beyond that, S8 stays open.
+
+**Test.** `slow_disk` freezes `/var/tmp` for four seconds. Without the fix, 307 of 800 writes failed at the node, and 416 in the `paused` form. Only that form is among the cases, since each takes 25 s.

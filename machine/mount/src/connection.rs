@@ -20,7 +20,7 @@ use rustix::process::geteuid;
 
 use crate::keeper::Group;
 use crate::shared::Shared;
-use crate::spill::SpillFile;
+use crate::spill::{Backlog, SpillFile};
 use crate::wire::Device;
 
 const DESCRIPTORS: usize = 7;
@@ -33,6 +33,7 @@ pub(crate) struct Connection {
     pub memory: File,
     /// Only the keeper writes to it.
     pub spill: Arc<SpillFile>,
+    pub backlog: Backlog,
     /// Is rung when the spool has something.
     pub nodes_bell: Bell,
     /// Is rung when the deadline has come nearer, or the connection has ended.
@@ -64,6 +65,7 @@ impl Connection {
             shared,
             memory: memory.into(),
             spill: SpillFile::create()?,
+            backlog: Backlog::default(),
             nodes_bell: bell()?,
             keepers_bell: bell()?,
             listener,
@@ -128,7 +130,8 @@ impl Connection {
         let (shared, nodes_bell, keepers_bell) = (Shared::map(&memory)?, Bell(next()?), Bell(next()?));
         let (listener, spill) = (next()?.into(), Arc::new(SpillFile(next()?.into())));
         let group = next().ok().map(Group);
-        Ok(Connection { device, shared, memory, spill, nodes_bell, keepers_bell, listener, group })
+        let backlog = Backlog::default();
+        Ok(Connection { device, shared, memory, spill, backlog, nodes_bell, keepers_bell, listener, group })
     }
 }
 

@@ -239,7 +239,9 @@ impl Keeper for Link {
 
     fn spill(&self, bytes: Bytes) -> DiskJob<DiskJob<Bytes>> {
         let (file, number) = (self.spill.clone(), self.spills.replace(self.spills.get() + 1));
+        let unspilled = self.connection.backlog.add(bytes.len());
         Box::new(move || {
+            let _until_it_ends = unspilled;
             let file = file.get_or_init(|| SpillFile::create().ok()).clone()?;
             file.put(number, &bytes).map(|spilled| file.take(spilled))
         })

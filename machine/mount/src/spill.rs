@@ -2,6 +2,8 @@
 //!
 //! It is not in the data directory, whose disk the keeper must not keep busy. Every step here may wait for the disk.
 
+mod backlog;
+
 use std::fs::File;
 use std::io;
 use std::os::unix::fs::{FileExt, OpenOptionsExt};
@@ -12,6 +14,7 @@ use larkfs_base::Bytes;
 use larkfs_vfs::DiskJob;
 use rustix::fs::{FallocateFlags, fallocate};
 
+pub(crate) use self::backlog::{Backlog, Unspilled};
 use crate::wire::WRITE_BYTES_MAX;
 
 const DIRECTORY: &str = "/var/tmp";

@@ -65,7 +65,7 @@ use self::pauses::Pauses;
 use self::pieces::FirstPiece;
 pub(crate) use self::pieces::Waiter;
 pub(crate) use self::shares::Shares;
-pub use self::shares::{Payload, UNCOUNTED_BYTES_MAX, UNSPILLED_BYTES_MAX};
+pub use self::shares::{Payload, SPILLING_BYTES_MAX, UNCOUNTED_BYTES_MAX, UNSPILLED_BYTES_MAX};
 use self::stores::Stores;
 use self::strays::Strays;
 use self::witnesses::Witnesses;

@@ -7,15 +7,17 @@ That needs a mount namespace of its own.
 With `paused`, the writers' own node is paused instead, and what it shares with its keeper counts as its memory.
 All of them then append, since any other write would wait for an earlier request, with its bytes still in its program.
 With `full_disk`, `/var/tmp` has no room.
+With `slow_disk`, it takes nothing for the first four seconds of their waiting, so their bytes may still be in memory.
 With `refusable`, the calls beyond the first 512 may give `ENOMEM` or a short count, if the file then has just what they have reported.
 Exits 1 if a call gives `ENOMEM`, is short or writes other bytes, or if the node has grown beyond the share.
 """
-import errno, os, resource, signal, sys, threading, time
+import errno, fcntl, os, resource, signal, sys, tempfile, threading, time
 from pathlib import Path
-from common import each, judge, run, say
+from common import EXT4, each, judge, run, say
 
 THREADS, MIB = 800, 1 << 20
 AWAY = (0,) if "paused" in sys.argv else (1, 2)
+FIFREEZE, FITHAW = 0xC0045877, 0xC0045878
 LIMIT = "/proc/sys/fs/fuse/max_pages_limit"
 DATA = memoryview(os.urandom(3 * MIB))
 CALLS = [os.write, lambda file, data: os.pwrite(file, data, 1), lambda file, data: os.writev(file, [data[:70001], b"", data[70001:]]),
@@ -65,6 +67,10 @@ def case(cluster):
     [cluster.processes[other].send_signal(signal.SIGSTOP) for other in AWAY]
     threading.stack_size(1 << 18)
     faults, refused = [], []
+    if "slow_disk" in sys.argv:
+        # A child would close the files, and so wait for the node.
+        fcntl.ioctl(disk := os.open("/var/tmp", os.O_RDONLY), FIFREEZE)
+        threading.Timer(4, fcntl.ioctl, [disk, FITHAW]).start()
     threads = [start(lambda it=it: write(*it)) for it in enumerate(files)]
     time.sleep(6 if "paused" in sys.argv else 1)
     if "sendfile" in sys.argv:
@@ -76,7 +82,7 @@ def case(cluster):
     if "paused" in sys.argv:
         descriptors = Path(f"/proc/{cluster.processes[0].pid}/fd").iterdir()
         most += next(it for it in descriptors if "memfd:larkfs-mount" in os.readlink(it)).stat().st_blocks >> 11
-        faults += ["too much memory"] * (most > 512)
+        faults += ["too much memory"] * (most > 512 and "slow_disk" not in sys.argv)
     [cluster.processes[other].send_signal(signal.SIGCONT) for other in AWAY]
     [thread.join() for thread in threads]
     say(f"the node had {most} MiB while they waited, and {len(faults)} of {THREADS} writes gave {sorted(set(faults))}; {len(refused)} were refused")
@@ -87,4 +93,8 @@ if "old_kernel" in sys.argv and os.path.exists(LIMIT):
     assert run("mount", "--bind", "-o", "ro", LIMIT, LIMIT)[0] == 0
 if "full_disk" in sys.argv:
     assert run("mount", "-t", "tmpfs", "-o", "size=4k", "full", "/var/tmp")[0] == 0
+if "slow_disk" in sys.argv:
+    with tempfile.NamedTemporaryFile() as image:
+        image.truncate(2 << 30), run(*EXT4, image.name)
+        assert run("mount", "-oloop", image.name, "/var/tmp")[0] == 0
 judge(case, 3, "--capacity", "2GiB")

@@ -1,33 +1,28 @@
 //! The thread that moves spooled writes from memory to the disk. The keeper's own must never wait for a disk.
 
 use std::sync::Arc;
-use std::sync::atomic::AtomicUsize;
-use std::sync::atomic::Ordering::SeqCst;
 use std::sync::mpsc::{self, RecvTimeoutError, Sender};
 use std::time::Duration;
 use std::{io, process, thread};
 
 use crate::connection::Connection;
 use crate::shared::{Holder, Slot};
+use crate::spill::Unspilled;
 
-const BACKLOG_MAX: usize = 32;
 const EMPTYING_INTERVAL: Duration = Duration::from_secs(1);
 
 pub(super) struct Spiller {
-    slots: Sender<&'static Slot>,
-    backlog: Arc<AtomicUsize>,
+    slots: Sender<(&'static Slot, Unspilled)>,
 }
 
 impl Spiller {
     pub fn start(connection: Arc<Connection>) -> io::Result<Spiller> {
-        let ((slots, queue), backlog) = (mpsc::channel(), Arc::<AtomicUsize>::default());
-        let spiller = Spiller { slots, backlog: backlog.clone() };
+        let (slots, queue) = mpsc::channel();
         thread::Builder::new().name("spiller".into()).spawn(move || {
             let Connection { shared, memory, spill, nodes_bell, .. } = &*connection;
-            let spill_one = |slot| {
+            let spill_one = |(slot, _until_it_ends)| {
                 shared.slots.spill(slot, Holder::Keeper(process::id()), memory, spill);
                 nodes_bell.ring();
-                backlog.fetch_sub(1, SeqCst);
             };
             for first in &queue {
                 spill_one(first);
@@ -43,15 +38,10 @@ impl Spiller {
                 let _or_next_time = spill.0.set_len(0);
             }
         })?;
-        Ok(spiller)
+        Ok(Spiller { slots })
     }
 
-    pub fn add(&self, slot: &'static Slot) {
-        self.backlog.fetch_add(1, SeqCst);
-        let _it_outlives_this = self.slots.send(slot);
-    }
-
-    pub fn is_behind(&self) -> bool {
-        self.backlog.load(SeqCst) > BACKLOG_MAX
+    pub fn add(&self, slot: &'static Slot, bytes: Unspilled) {
+        let _it_outlives_this = self.slots.send((slot, bytes));
     }
 }

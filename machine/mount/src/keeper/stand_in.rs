@@ -5,14 +5,13 @@
 
 use std::collections::BTreeMap;
 use std::os::fd::AsFd;
+use std::process;
 use std::sync::Arc;
 use std::sync::atomic::Ordering::SeqCst;
-use std::time::Duration;
-use std::{process, thread};
 
 use larkfs_base::Instant;
 use larkfs_runtime::now;
-use larkfs_vfs::{Fh, OpenReply, UNSPILLED_BYTES_MAX, Vnode};
+use larkfs_vfs::{Fh, OpenReply, SPILLING_BYTES_MAX, UNSPILLED_BYTES_MAX, Vnode};
 use rustix::io::Errno;
 
 use super::LOOK_INTERVAL;
@@ -28,8 +27,6 @@ use crate::wire::{Reply, Request};
 
 /// A user can have a write waiting for each of thousands of threads. Beyond this they go to the disk.
 const SPILLING_FROM_BYTES: usize = 32 << 20;
-/// About what the disk takes for a few writes.
-const SPILLING_PAUSE: Duration = Duration::from_millis(5);
 const REQUESTS_PER_ROUND_MAX: usize = 256;
 
 pub(super) struct StandIn<'a> {
@@ -68,10 +65,11 @@ impl StandIn<'_> {
             self.connection.nodes_bell.ring();
         }
         let (mut waiting_bytes, mut write_backs) = (BTreeMap::new(), Vec::new());
+        let bytes_max = SPILLING_BYTES_MAX.min(UNSPILLED_BYTES_MAX + self.connection.backlog.bytes());
         let mut exceeds_share = |request: &Request| {
             let bytes = waiting_bytes.entry(request.header.uid).or_insert(0);
             *bytes += request.header.len as usize;
-            *bytes > UNSPILLED_BYTES_MAX
+            *bytes > bytes_max
         };
         for slot in shared.slots.in_use().filter(|slot| !slot.is_answered()) {
             let Some(request) = slot.request() else { continue };
@@ -116,8 +114,12 @@ impl StandIn<'_> {
     }
 
     fn collect(&mut self) -> bool {
-        let Connection { device, shared, memory, nodes_bell, .. } = self.connection;
+        let Connection { device, shared, memory, nodes_bell, backlog, .. } = self.connection;
         for _ in 0..REQUESTS_PER_ROUND_MAX {
+            // The bar, and often the sweep, wait for requests that lie behind the writes.
+            if backlog.is_worth_a_wait(now()) && shared.is_swept() {
+                return false;
+            }
             let Some(slot) = shared.slots.claim(self.me) else { return false };
             shared.slots.collecting.store(now().0, SeqCst);
             let received = device.receive(&slot.head, &mut self.buffer);
@@ -133,12 +135,7 @@ impl StandIn<'_> {
             if slot.request().is_some_and(|it| it.is_long_write()) {
                 self.unspilled_bytes += self.buffer.len();
                 if self.unspilled_bytes > SPILLING_FROM_BYTES {
-                    self.spiller.add(slot);
-                    // Once nothing is urgent, the rest can stay in the kernel for a moment.
-                    if self.spiller.is_behind() && shared.is_swept() {
-                        thread::sleep(SPILLING_PAUSE);
-                        break;
-                    }
+                    self.spiller.add(slot, backlog.add(self.buffer.len()));
                 }
             }
         }

@@ -1,7 +1,7 @@
 //! The bytes of unanswered writes. The node cannot leave them in the kernel, whose one queue would stop.
 //!
 //! Each user has a **share** of memory for them. A write beyond it waits for its turn, and is **spilled** to a local disk
-//! meanwhile. It is refused only if that disk is full, or falls far behind.
+//! meanwhile. It is refused only if that disk is full or hangs. While it is only slow, the mount takes no further requests.
 
 use std::cell::RefCell;
 use std::collections::BTreeMap;
@@ -18,8 +18,10 @@ use crate::vfs::Vfs;
 
 /// As much as the client buffers.
 const SHARE_BYTES: usize = 128 * MIB;
-/// How far one user's writes may be ahead of the disk.
+/// Of one user's writes that the disk has had no room for.
 pub const UNSPILLED_BYTES_MAX: usize = 384 * MIB;
+/// How far one user's writes may be ahead of the disk. The mount stops long before, unless the disk hangs or a lapse begins.
+pub const SPILLING_BYTES_MAX: usize = 1024 * MIB;
 /// A write that is no longer than this takes less memory than its thread does.
 pub const UNCOUNTED_BYTES_MAX: usize = 16 * KIB;
 
@@ -45,6 +47,7 @@ impl Payload {
 #[derive(Clone)]
 struct Share {
     admitted: Budget,
+    spilling: Budget,
     unspilled: Budget,
 }
 
@@ -53,8 +56,11 @@ pub(crate) struct Shares(RefCell<BTreeMap<u32, Share>>);
 
 impl Shares {
     fn of(&self, account: u32) -> Share {
-        let new =
-            || Share { admitted: Budget::new(SHARE_BYTES), unspilled: Budget::new(UNSPILLED_BYTES_MAX) };
+        let new = || Share {
+            admitted: Budget::new(SHARE_BYTES),
+            spilling: Budget::new(SPILLING_BYTES_MAX),
+            unspilled: Budget::new(UNSPILLED_BYTES_MAX),
+        };
         self.0.borrow_mut().entry(account).or_insert_with(new).clone()
     }
 }
@@ -74,12 +80,12 @@ impl Vfs {
             Payload::Spilled { read, .. } => dropped_in_lane(self.host.clone(), read),
             Payload::InMemory(bytes) => {
                 let spilled = async {
-                    let behind = share.unspilled.try_take(bytes.len()).ok_or(Error::OutOfMemory)?;
+                    let behind = share.spilling.try_take(bytes.len()).ok_or(Error::OutOfMemory)?;
                     let (host, spill) = (self.host.clone(), self.lapses.keeper.spill(bytes.clone()));
                     // The job keeps the bytes even if this call is given up.
                     let job = async move {
-                        let read = host.blocking(Lane::Spill, spill).await;
-                        read.map(|read| dropped_in_lane(host, read)).ok_or(behind)
+                        let (_until_it_ends, read) = (behind, host.blocking(Lane::Spill, spill).await);
+                        read.map(|read| dropped_in_lane(host, read))
                     };
                     Ok::<_, Error>(self.detach(job).await)
                 };
@@ -88,8 +94,11 @@ impl Vfs {
                     Either::Right((spilled, _)) => spilled?,
                 };
                 match spilled {
-                    Ok(read) => read,
-                    Err(_still_behind) => return Ok((bytes, Some(turn.await))),
+                    Some(read) => read,
+                    None => {
+                        let _kept = share.unspilled.try_take(bytes.len()).ok_or(Error::OutOfMemory)?;
+                        return Ok((bytes, Some(turn.await)));
+                    }
                 }
             }
         };
