@@ -1797,7 +1797,7 @@ A model that wrote none of the product went through the rows above that were unj
 | Test | What was done | Verdict |
 |---|---|---|
 | `written_pages.py through_a_pause`, `stores_undo_saves.py`, `held_copies.py`, `hold_limits.py` | An absent node's `close` and copies must succeed again beside a save of other bytes. | As strict as on the former mount. |
-| `live_stores_beside_one_that_exits` | Put back, it failed every time. The other machine *stores* to the page there, and that counts as a change of all of it. With a `write` in its place the store is kept. | The excuse hid a bug, N370. |
+| `live_stores_beside_one_that_exits` | Put back, it failed every time. The other machine *stores* to the page there, and that counts as a change of all of it. With a `write` in its place the store is kept. | The excuse hid N370, which is [a limit](limits-checked.md#a-third-reading) and has its own case. `live_stores_beside_a_write` is new, and demands the store. |
 | `an_unwritten_store_does_not_undo…` in `data.py` | Nothing. The save overwrites the stored bytes, so `EIO` is what the manual says. | As strict. |
 | `stopped_mount_point.py` | It looks for mounts that pile up again. | As strict, for what is left of the mechanism. |
 | The two scenarios of a holder's children in `holders.py` | The stranger has the holder's user again. | As strict as on the former mount. |
@@ -1825,7 +1825,7 @@ Still looser, and not mended: the users of `lab/check` and `storm.py`; the excus
 ## A real `.snapshot`
 | Test | Change | Verdict |
 |---|---|---|
-| `forged_snapshot_is_found_afterwards.py` | It followed a step by hand, which is gone. The history must now show with no step, for a directory and a link, and what was stored must be within reach. | Unjudged |
+| `forged_snapshot_is_found_afterwards.py` | It followed a step by hand, which is gone. The history must now show with no step, for a directory and a link, and what was stored must be within reach. | Stricter. It has three forms for one, and still tries to make another. |
 
 ## A slow disk beneath waiting writes
 `writes_beyond_a_share.py` has one more case, `slow_disk paused`, which allows 1,000 MiB as the unpaused forms do. Its other forms are unchanged.

@@ -42,3 +42,7 @@ Another model, which wrote none of the product either, judged these as they were
 | Id | The argument | Verdict |
 |---|---|---|
 | N181, behind a buffered write | The cure above: answer the write while its node is away, so that it gives up the inode's lock. | **The limit holds.** The node could not tell whether such a write came before or after a save that another machine makes meanwhile, so it would have to drop it. A live program's call that now waits and succeeds would lose its bytes, to let a dead one end sooner. `fsync` and `O_DSYNC` would keep the lock anyway. |
+| N370 | A save that has stored to other bytes of a page, and one that has also stored the old value to the absent machine's byte, send the same page. | **It holds.** `fuse_writepages` sends whole pages. One answer must serve both, and to keep the absent machine's change would undo the second save in silence ([N98](bugs/N98-late-write-undoes-a-save-by-mapping.md)). 0b44131a's default mount chose that. An error is the safer answer, although P6 is weaker by it during an absence. |
+| N35 | [Samba replaces the time that `stat` gave](bugs/N35-smb-shows-an-old-time-while-a-file-is-open.md). | **It holds.** In 4.17.12, the end of `open_file_ntcreate` does so under no setting. Samba 4.23 was not read again. |
+| N212, for shared pages and a descriptor that a stranger has sent | [One inode has one copy of each page, and a write-back names no process](lock-holders.md#what-linux-hides-n212). | **It holds.** A page that is taken from one process comes back by `filemap_map_pages`, with no request. What the holder sees is the latest save. |
+| N212, for an orphan that keeps a lock by a mapping | Only `/proc/PID/maps` names it, and reading that can deadlock. | **It fails.** The orphan need not be named. If the known holders have been reaped, nobody has the descriptor and no `RELEASE` has come, somebody unseen has the lock. The rule for programs that cannot be told, which goes by the user, could apply just then. |

@@ -256,10 +256,10 @@ def killed_beside_a_live_mapper(cluster, a, b, c):
     return undone, f"{undone} bytes of the later save were undone by the killed program's stores"
 
 
-def live_stores_beside_one_that_goes(cluster, a, b, c, end):
+def live_stores_beside_one_that_goes(cluster, a, b, c, end, change=None, may_fail=True):
     """A live program stores, and its node is paused. Another writer there then ends, and a second machine stores all over the rest of their pages.
 
-    Unless its `close` fails, the live program's store must be saved.
+    Unless its `close` may fail and does, the live program's store must be saved. A `change` replaces the second machine's stores.
     """
     def live():
         map = Map(fd := os.open(a, os.O_RDWR), 4 * PAGE)
@@ -278,11 +278,19 @@ def live_stores_beside_one_that_goes(cluster, a, b, c, end):
     save(b, b"o" * 4 * PAGE)
     (hear, tell), (close, let_close), (leave, let_leave) = os.pipe(), os.pipe(), os.pipe()
     goes, stays = [(in_child(it), os.read(hear, 1))[0] for it in (other, live)]
-    cluster.signal(0, signal.SIGSTOP), time.sleep(4), os.waitpid(in_child(elsewhere), 0)
+    cluster.signal(0, signal.SIGSTOP), time.sleep(4), os.waitpid(in_child(change or elsewhere), 0)
     os.kill(goes, end) if end else os.write(let_leave, b".")
     time.sleep(1), cluster.signal(0, signal.SIGCONT), os.waitpid(goes, 0), time.sleep(3), os.write(let_close, b".")
     is_told, byte = os.waitpid(stays, 0)[1] != 0, contents(c, 0, 1)
-    return byte != b"s" and not is_told, f"the byte is {byte}, and the `close` has {'failed' if is_told else 'succeeded'}"
+    return byte != b"s" and not (may_fail and is_told), f"the byte is {byte}, and the `close` has {'failed' if is_told else 'succeeded'}"
+
+
+def live_stores_beside_a_write(cluster, a, b, c):
+    return live_stores_beside_one_that_goes(cluster, a, b, c, None, lambda: save(b, b"N", 100), may_fail=False)
+
+
+def live_stores_beside_other_stores(cluster, a, b, c):
+    return live_stores_beside_one_that_goes(cluster, a, b, c, None, may_fail=False)
 
 
 def live_stores_beside_a_killed_program(cluster, a, b, c):
@@ -434,4 +442,5 @@ main([exits_side_by_side, saves_side_by_side, unmappings_side_by_side, exits_jus
       killed_with_many_pages_and_its_descriptor, killed_with_many_files, killed_worker, exits_during_a_pause,
       exits_with_many_pages, many_exit_during_a_pause, many_look_during_a_pause, many_look_after_exits,
       a_hundred_look_after_exits, killed_beside_a_live_mapper, worker_outlives_its_killed_parent, passed_descriptor,
-      live_stores_beside_a_killed_program, live_stores_beside_one_that_exits, counter_of_short_jobs])
+      live_stores_beside_a_killed_program, live_stores_beside_one_that_exits, live_stores_beside_a_write, live_stores_beside_other_stores,
+      counter_of_short_jobs])
