@@ -51,6 +51,11 @@ def encounters(figures: dict) -> dict[str, list[float]]:
     return {role: [round(it["p50_s"], 3), round(it["max_s"], 3)] for role, it in figures["fault"]["encounters"].items()}
 
 
+def added_by_death(figures: dict) -> list[float]:
+    """What a peak's fault added to each artist's slowest save, with the most last."""
+    return sorted(round(it, 3) for it in figures["fault"]["added_to_slowest_save_s"].values())
+
+
 def report(figures):
     rounded = {name: round(value, 3) if isinstance(value, float) else value for name, value in figures.items()}
     print(json.dumps(rounded), flush=True)

@@ -18,6 +18,8 @@ use crate::units::{megabytes, wire_time};
 /// Wire time for a save allows for 8+2 parity.
 const SAVE_OVERHEAD: f64 = 1.25;
 const FAULT_WINDOW_S: f64 = 10.0;
+/// The saves that send to a dead machine begin within this time, since it has been noticed by then.
+const MEETING_WINDOW_S: f64 = 2.0;
 const FAILOVER_S: usize = 5;
 
 #[derive(Serialize)]
@@ -61,6 +63,8 @@ struct AroundFault {
     pack_load_otherwise: Latency,
     /// By mount, so that those who needed the victim can be told from the rest.
     slowest_save_after_s: BTreeMap<PathBuf, f64>,
+    /// By mount: its slowest save of the 2 s after the fault, less its slowest of the 2 s before. A p99 can miss these.
+    added_to_slowest_save_s: BTreeMap<PathBuf, f64>,
     /// The saves that were made to meet the victim, by its role. They count in no other figure of saves.
     encounters: BTreeMap<&'static str, Latency>,
     /// From 5 s after the fault until time was up.
@@ -108,9 +112,13 @@ impl Figures {
         let fault = fault_at_s.map(|at_s| {
             let after = |task: &Span| task.ended_s() >= at_s && task.began_s < at_s + FAULT_WINDOW_S;
             let settled = at_s.ceil() as usize + FAILOVER_S;
-            let slowest_save = |outcome: &Outcome| {
-                let saves = outcome.log.tasks.iter().filter(|task| is_save(task) && after(task));
-                Some((outcome.dir.parent()?.into(), saves.map(|save| save.took_s).reduce(f64::max)?))
+            let slowest_after =
+                |outcome: &Outcome| Some((outcome.dir.parent()?.into(), slowest_save_s(outcome, after)?));
+            let added = |outcome: &Outcome| {
+                let meets = |save: &Span| save.ended_s() >= at_s && save.began_s < at_s + MEETING_WINDOW_S;
+                let precedes = |save: &Span| (at_s - MEETING_WINDOW_S..at_s).contains(&save.ended_s());
+                let added_s = slowest_save_s(outcome, meets)? - slowest_save_s(outcome, precedes)?;
+                Some((outcome.dir.parent()?.into(), added_s))
             };
             AroundFault {
                 at_s,
@@ -118,7 +126,8 @@ impl Figures {
                 pack_load_after: waits(&|task| is_load(task) && after(task)),
                 save_otherwise: waits(&|task| is_save(task) && !after(task)),
                 pack_load_otherwise: waits(&|task| is_load(task) && !after(task)),
-                slowest_save_after_s: spared.iter().filter_map(slowest_save).collect(),
+                slowest_save_after_s: spared.iter().filter_map(slowest_after).collect(),
+                added_to_slowest_save_s: spared.iter().filter_map(added).collect(),
                 encounters: Role::ALL
                     .iter()
                     .map(|role| (role.name(), waits(&|task| task.what == role.name())))
@@ -173,6 +182,11 @@ impl Victim {
 
 fn is_save(task: &Span) -> bool {
     task.what.starts_with(Saving::PLAIN.task)
+}
+
+fn slowest_save_s(outcome: &Outcome, keep: impl Fn(&Span) -> bool) -> Option<f64> {
+    let saves = outcome.log.tasks.iter().filter(|task| is_save(task) && keep(task));
+    saves.map(|save| save.took_s).reduce(f64::max)
 }
 
 fn is_load(task: &Span) -> bool {
@@ -256,6 +270,8 @@ impl fmt::Display for Figures {
             for (role, &latency) in &fault.encounters {
                 row(&format!("save, dead {role}"), latency, None)?;
             }
+            let added = Latency::of(fault.added_to_slowest_save_s.values().map(|&added_s| added_s.max(0.0)));
+            row("added to slowest saves", added, None)?;
             if let Some(rate) = fault.settled_mb_s {
                 writeln!(f, "from {FAILOVER_S} s after the fault at {} s: {rate:.1} MB/s", fault.at_s)?;
             }
