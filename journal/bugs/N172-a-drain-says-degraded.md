@@ -18,8 +18,16 @@ With all six the test still failed, in its third round of eighteen. Five special
 
 **Wrong guesses.** We first blamed the check on neighbours alone, and then segments that were still being written. A second listing a second later changed nothing.
 
-## What to try
-The root is that a segment's death is told only to the present holders of its slots, and that repair takes any fragment for proof that its segment lives. Let a node ask the shard before it counts or rebuilds anything that it has only heard of from a peer.
+## The cure
+All six had one root: repair took one look at the stores for proof. A segment is whole before it is live, and dead before it loses a fragment. So a fragment is missing exactly if no holder has it between two moments at which its shard calls it live.
+`repair/absence.rs` asks just that: the shard, the holders, and the shard again. The audit, the check on neighbours and the handing in of strays use it before they count anything, and a copy that fails asks the shard before it reports a loss. The test passed at the first try.
+
+One question to the shard, as was first planned, would not do (reasoned): a save that is listed half-way and then committed is live, and so is a segment that dies just after the answer.
+
+**What it keeps.** Nobody is asked about a group with a node down, or in an audit that counts something already, so a real repair does not wait. A shard that does not answer counts as "live". A writer's own word that a save is short still counts at once.
+An audit still fetches or rebuilds a fragment that it does not count. The check on neighbours counts an uncommitted segment too, since its writer may commit it and die.
+
+**The cost** (reasoned): nothing while no gap is seen. A true gap on healthy machines counts three round trips later than it did.
 
 ## Tests
-`no_fragment_counts_as_missing_while_a_machine_joins`, and `nor_while_a_healthy_one_is_drained_and_taken_back`, which is expected to fail. They watch every node's report, which is stricter than status.
+`no_fragment_counts_as_missing_while_a_machine_joins` and `nor_while_a_healthy_one_is_drained_and_taken_back`. They watch every node's report, which is stricter than status.

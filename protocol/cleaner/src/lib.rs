@@ -81,6 +81,11 @@ impl Cleaner {
             scrub_period,
             is_history_proven: Box::new(is_history_proven),
         }));
+        let weak = Rc::downgrade(&cleaner.0);
+        repair.ask_shards_by(move |segments| match weak.upgrade() {
+            Some(shared) => Box::pin(Cleaner(shared).stages(segments)),
+            None => Box::pin(std::future::pending()),
+        });
         cleaner.serve_copies();
         cleaner.serve_fates();
         cleaner.serve_live_spans();

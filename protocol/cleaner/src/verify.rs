@@ -16,7 +16,7 @@ use larkfs_manager::Manager;
 use larkfs_map::{ClusterMap, Readability, Slot};
 use larkfs_meta::{Redirect, SegmentState, Verify};
 use larkfs_shard::{Fate, Loss, LossKind, LossSummary, Move, State, earlier_places};
-use larkfs_store::{Census, Depth, Doubt, ask_holders, census, slot_of};
+use larkfs_store::{Census, Depth, ask_holders, census, slot_of};
 use larkfs_stripe::Fragment;
 
 use crate::Cleaner;
@@ -25,6 +25,14 @@ use crate::copy::{Activity, COPY_TIME_MAX, Copy, CopyError};
 
 /// The council hears of a loss with the manager's next report, and writes it into the map in its next round.
 const ANNOUNCEMENT_TIME_MAX: Duration = Duration::from_secs(3);
+
+/// Why segments are verified.
+#[derive(Clone, Copy, PartialEq)]
+pub(crate) enum Doubt {
+    Routine,
+    /// Somebody has failed to read them.
+    Real,
+}
 
 /// What the stores' answers show of one segment.
 #[derive(Clone, Copy, PartialEq)]
@@ -83,7 +91,6 @@ impl Cleaner {
     }
 
     /// Brings the shard's records of `segments` in line with what the stores have, and returns the state of each.
-    /// The doubt is real if somebody has failed to read them.
     pub(crate) async fn verify(
         &self,
         manager: &Manager,

@@ -8,12 +8,12 @@ use std::collections::{BTreeMap, BTreeSet};
 use futures::future::join_all;
 use larkfs_base::{GroupId, NodeId, PARITY_FRAGMENTS, Segment, SegmentId};
 use larkfs_map::{Group, Slot};
-use larkfs_store::{Doubt, LIST_PAGE_FRAGMENTS, List};
+use larkfs_store::{LIST_PAGE_FRAGMENTS, List};
 use larkfs_stripe::Fragment;
 
 use crate::debt::{Debt, Need, Want};
 use crate::neighbours::next_two;
-use crate::{CALL_TIME_MAX, Repair};
+use crate::{CALL_TIME_MAX, Repair, Stage};
 
 /// Of one slot, in memory at once. That many full fragments are 64 GiB.
 const WANTS_MAX: usize = 65_536;
@@ -42,7 +42,10 @@ impl Repair {
         let (view, doubt) = (&self.0.view, self.doubt_of(group, slot));
         let (mut unheard, mut after, mut wants, mut left) = (BTreeSet::new(), None, Vec::new(), Vec::new());
         loop {
-            let window = self.list_window(id, group, slot, after, &mut unheard).await;
+            let mut window = self.list_window(id, group, slot, after, &mut unheard).await;
+            if !debt.is_any_missing() {
+                self.close_false_gaps(&mut window).await;
+            }
             self.remind_neighbours(group, slot, &window, &unheard);
             let wanted = |(&segment, &seen)| self.want_of(segment, group, slot, seen, &unheard);
             wants.extend(window.segments.iter().filter_map(wanted));
@@ -73,6 +76,18 @@ impl Repair {
             Finding::LikelyWhole
         } else {
             Finding::Whole
+        }
+    }
+
+    /// A fragment that is not surely missing counts as seen. If it is this node's, it is still fetched or rebuilt.
+    async fn close_false_gaps(&self, window: &mut Window) {
+        let gaps = window.segments.iter().flat_map(|(&segment, &seen)| {
+            Fragment::all_of(segment).filter(move |&it| seen >> it.index & 1 == 0 && !self.0.store.has(it))
+        });
+        let gaps = BTreeSet::from_iter(gaps);
+        let missing = self.0.absences.confirm(gaps.clone(), Stage::Live).await;
+        for gap in gaps.difference(&missing) {
+            window.segments.entry(gap.segment).and_modify(|seen| *seen |= 1 << gap.index);
         }
     }
 
@@ -130,7 +145,7 @@ impl Repair {
             for theirs in others.into_iter().filter(|&theirs| !is_seen(theirs)) {
                 let owner = theirs.slot().and_then(|slot| group.slots.get(slot));
                 if owner.is_some_and(|it| it.previous.is_none() && !unheard.contains(&it.node)) {
-                    self.0.reminders.add(theirs, Doubt::Real);
+                    self.0.reminders.add(theirs);
                 }
             }
         }

@@ -53,6 +53,10 @@ impl Debt {
         self.owed.set(wants.map(|want| want.owed_bytes()).sum());
     }
 
+    pub fn is_any_missing(&self) -> bool {
+        self.missing.get() > 0
+    }
+
     /// `want` must be part of it.
     pub fn settle(&self, want: Want) {
         self.missing.set(self.missing.get() - want.missing());

@@ -13,7 +13,7 @@ use larkfs_stripe::{Blocks, Fragment};
 
 use crate::debt::{Debt, Need, Want};
 use crate::room::Answer;
-use crate::{Chore, FetchError, Pace, Repair, fetch_at, slices};
+use crate::{Chore, FetchError, Pace, Repair, Stage, fetch_at, slices};
 
 /// Each needs up to eight times its size in memory while it is rebuilt.
 pub const RESTORING_BYTES_MAX: usize = 2 * MIB;
@@ -75,6 +75,14 @@ impl Repair {
         let blocks = match self.gather(want).await {
             Ok(blocks) => blocks,
             Err(error) => {
+                // Any other want counts as missing already.
+                if need == Need::Copy {
+                    match self.0.absences.stage_of(fragment.segment).await {
+                        Stage::Garbage => return true,
+                        Stage::Uncommitted => return false,
+                        Stage::Live => {}
+                    }
+                }
                 self.report_unrestorable(fragment.segment);
                 return error == FetchError::TooLittle;
             }

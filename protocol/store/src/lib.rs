@@ -57,7 +57,7 @@ pub use crate::format::footprint;
 use crate::index::Index;
 pub use crate::limits::{admits_upkeep, garbage_covers_debts, room_for_upkeep, room_for_users};
 pub use crate::recover::OpenError;
-pub use crate::remind::{Doubt, Reminders};
+pub use crate::remind::Reminders;
 pub use crate::room::{MetadataReservation, Owed};
 pub use crate::serve::slot_of;
 

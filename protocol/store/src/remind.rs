@@ -4,7 +4,7 @@
 //! owner's own report can have reached the council, the fragment counts as missing in ours.
 
 use std::cell::RefCell;
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::rc::Rc;
 use std::time::Duration;
 
@@ -22,19 +22,12 @@ const RETRY_PAUSE: Duration = Duration::from_millis(250);
 /// Two lease renewals, which carry the reports.
 const HANDOVER_TIME: Duration = lease_times::NEWS_TIME;
 
-#[derive(Debug, Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
-pub enum Doubt {
-    /// It is almost surely there, and counts as missing only if the owner does not say so at once.
-    Routine,
-    Real,
-}
-
 #[derive(Clone)]
 pub struct Reminders(Rc<Shared>);
 
 struct Shared {
     view: View,
-    pending: RefCell<BTreeMap<Fragment, Doubt>>,
+    pending: RefCell<BTreeSet<Fragment>>,
     grew: Signal,
     missing: Missing,
 }
@@ -47,13 +40,10 @@ impl Reminders {
         reminders
     }
 
-    pub fn add(&self, fragment: Fragment, doubt: Doubt) {
+    pub fn add(&self, fragment: Fragment) {
         let mut pending = self.0.pending.borrow_mut();
-        if pending.len() < PENDING_MAX {
-            let was = pending.get(&fragment).copied();
-            pending.insert(fragment, was.map_or(doubt, |was| was.max(doubt)));
-            let is_news = doubt == Doubt::Real && was != Some(Doubt::Real);
-            self.0.missing.set(self.0.missing.get() + u64::from(is_news));
+        if pending.len() < PENDING_MAX && pending.insert(fragment) {
+            self.0.missing.set(pending.len() as u64);
             self.0.grew.notify();
         }
     }
@@ -65,7 +55,7 @@ impl Reminders {
             let _this_round = Missing::new(view, missing.get());
             missing.set(0);
             let mut by_owner: BTreeMap<NodeId, Vec<Fragment>> = BTreeMap::new();
-            for fragment in pending.take().into_keys() {
+            for fragment in pending.take() {
                 if let Some(slot) = slot_of(&view.map(), fragment).filter(|it| view.map().is_up(it.node)) {
                     by_owner.entry(slot.node).or_default().push(fragment);
                 }
@@ -82,7 +72,7 @@ impl Reminders {
         let (view, host) = (&self.0.view, self.0.view.host());
         let ask = Lacking { map_version: view.map().version, fragments, mend: true };
         let Ok(Ok(lacking)) = view.rpc().call(owner, &ask, ANSWER_TIME_MAX).await else {
-            ask.fragments.into_iter().for_each(|fragment| self.add(fragment, Doubt::Real));
+            ask.fragments.into_iter().for_each(|fragment| self.add(fragment));
             return false;
         };
         if !lacking.is_empty() {
