@@ -396,6 +396,7 @@ The *first audit of the code* is the [hostile reading of `d214d2e`](../open-bugs
 - [N157](N157-heir-by-a-mapping-is-missed.md): A lock's heir that has only a mapping is missed after a restart.
 - [N200](N200-a-replaced-keeper-took-a-call.md): A replaced keeper took a call at the bar.
 - [N158](N158-an-interruption-overtook-its-request.md): An interruption overtook its request.
+- [N264](N264-a-dropped-node-exits.md): A node exits when its disk comes back.
 - [W49](W49-syncfs-saves-nothing.md): `sync` and `syncfs` succeed and save nothing.
 - [W50](W50-a-stopped-mount-seemed-empty.md): A stopped node's mount point seemed empty.
 - [W53](W53-a-mapping-beside-a-write.md): A mapping fell short of a size that had been shown.

@@ -445,7 +445,6 @@ impl Studio {
             StartError::Join(JoinError::IdentityLost) if station.has_bad_disk => {
                 station.computer.disk().wipe()
             }
-            StartError::Join(JoinError::Outdated) if self.lines_judged.is_some() => {}
             _ if station.has_bad_disk => {}
             error => self.complaints.push(format!("node {index} did not start on a sound disk: {error}")),
         }

@@ -39,6 +39,7 @@ pub(crate) struct Hardware {
     pub(crate) boot: Cell<u64>,
     pub(crate) powered: Cell<bool>,
     pub(crate) halted: RefCell<Option<String>>,
+    pub(crate) is_restarting: Cell<bool>,
     pub(crate) clock: Cell<Clock>,
     pub(crate) disk: SimulatedDisk,
     pub(crate) disk_latency: Cell<Duration>,
@@ -104,6 +105,7 @@ impl Computer {
             boot: Cell::new(0),
             powered: Cell::new(false),
             halted: RefCell::default(),
+            is_restarting: Cell::new(false),
             clock: Cell::new(Clock::new()),
             disk: SimulatedDisk::new(core.random.borrow_mut().u64(..)),
             disk_latency: Cell::new(DISK_LATENCY),
@@ -188,6 +190,11 @@ impl Computer {
         self.hardware.halted.borrow().clone()
     }
 
+    /// Whether the last process has halted only to make way for the next, which a real one starts by itself.
+    pub fn is_restarting(&self) -> bool {
+        self.hardware.is_restarting.get()
+    }
+
     /// Ends the process. Its unsynced writes stay in the page cache, and peers see its connections close.
     pub fn kill(&self) {
         self.hardware.crash(&self.core);
@@ -207,6 +214,7 @@ impl Computer {
         self.core.hang_up(hardware.index);
         hardware.powered.set(true);
         hardware.halted.take();
+        hardware.is_restarting.set(false);
         let reading = Instant(self.core.up_to(Duration::from_secs(1000)).as_nanos() as u64);
         if hardware.system.borrow().is_none() {
             self.adjust_clock(|clock| clock.set(self.core.now(), reading));

@@ -221,4 +221,9 @@ impl Machine for Simulated {
             self.hardware.disk.unmount();
         }
     }
+
+    fn restart(&self, reason: &str) {
+        self.hardware.is_restarting.update(|was| was || self.is_alive());
+        self.halt(reason);
+    }
 }

@@ -15,7 +15,7 @@ use larkfs_map::HeldLease;
 use larkfs_replica::RaftGroup;
 
 use crate::calls::{Applicant, Enrol, Filed, Hello, Renew, Renewed};
-use crate::enrolment::enrol;
+use crate::enrolment::{Rejection, enrol};
 use crate::lease::{Holder, RENEWAL_INTERVAL, TERM, TERM_HELD};
 use crate::membership::Local;
 
@@ -105,6 +105,9 @@ impl Local {
                 Enrol { applicant: Applicant::Running(view.replica()), replaces: lease.epoch, ..request };
             match enrol(host, &self.contacts, request.clone()).await {
                 Ok((by, admitted)) => (chair, lease) = (by, admitted.lease),
+                Err(rejection @ Rejection::Outdated) => {
+                    return host.machine().restart(&rejection.to_string());
+                }
                 Err(rejection) => return host.machine().halt(&rejection.to_string()),
             }
         }

@@ -179,8 +179,7 @@ fn no_fragment_counts_as_missing_while_a_machine_joins() {
     (1..=3).for_each(|seed| drop(studio_with_a_newcomer(seed)));
 }
 
-/// The cleaner replaces small segments while they are being copied.
-#[larkfs_bugs::open(N172, "in round")]
+/// N172. The cleaner replaces small segments while they are being copied.
 #[test]
 fn nor_while_a_healthy_one_is_drained_and_taken_back() {
     (1..=3).for_each(drain_and_take_back);
@@ -198,4 +197,27 @@ fn drain_and_take_back(seed: u64) {
             assert!(!studio.run_until(span, || is_any_missing(&studio)), "seed {seed}, in round {round}");
         }
     }
+}
+
+/// N264. The other seats vouch for its disk, and the council drops it before it has reached the chair.
+#[test]
+fn a_node_that_is_dropped_amid_its_start_begins_again_by_itself() {
+    let studio = &Studio::up(1, 8);
+    save_files(studio, 0);
+    let chair = (0..8).find(|&index| studio.node(index).is_council_leader()).unwrap();
+    let index = (1..8).find(|index| !studio.seats(0).contains(index)).unwrap();
+    let (node, computer) = (studio.id(index), &studio.computers[index]);
+    studio.stop(index);
+    studio.run_for(LOST_AFTER + seconds(30.0));
+    studio.world.cut(computer, &studio.computers[chair]);
+    let started = studio.start(index, studio.through((chair + 1) % 8));
+    studio.run_for(seconds(5.0));
+    petition(studio, chair, Petition::Forget(node)).unwrap();
+    assert!(studio.world.run_until(seconds(60.0), || !studio.map(chair).members.contains_key(&node)));
+    studio.world.heal();
+    studio.world.run_for(seconds(10.0));
+    assert!(computer.is_restarting(), "{:?}, {:?}", started.take(), computer.halted());
+    studio.kill(index);
+    studio.restart(index);
+    assert_files(studio, index);
 }
