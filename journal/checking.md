@@ -1829,3 +1829,8 @@ Still looser, and not mended: the users of `lab/check` and `storm.py`; the excus
 
 ## A slow disk beneath waiting writes
 `writes_beyond_a_share.py` has one more case, `slow_disk paused`, which allows 1,000 MiB as the unpaused forms do. Its other forms are unchanged.
+
+### K13's test
+| Test | Change | Verdict |
+|---|---|---|
+| `two_futures_of_one_shard_share_no_inode_number_whatever_is_drawn`, an expected failure | Replaced by `nothing_of_one_future_of_a_shard_means_an_inode_of_another_whatever_is_drawn` and `generations.rs`. With the same draws the numbers still coincide, and no name may lead to the other future's inode. | Unjudged |

@@ -6,7 +6,7 @@ A limit excuses a wrong answer for good, and several had been argued only by who
 ## Arguments that fail
 | Id | The argument | Its gap | What would mend it |
 |---|---|---|---|
-| K13 | [Two histories cannot know each other's numbers](inode-numbers.md). | They need not. That entry itself names a cure: a random generation in each inode and each name, which turns the wrong file into a dangling name. It was left for its cost. | It is an open bug again, until that is built. |
+| K13 | [Two histories cannot know each other's numbers](inode-numbers.md). | They need not. That entry itself names a cure: a random generation in each inode and each name, which turns the wrong file into a dangling name. It was left for its cost. | That has [been built](inode-numbers.md#a-generation-the-rest-of-k13). |
 | S8 | [No request can be put back](limits-of-writes.md). | From Linux 6.9, `fuse_resend` (fs/fuse/dev.c) queues every unanswered request again, bytes and all. A plain `write` can also be read again from its caller, as the former mount did, and as this one reads AIO's control blocks. | It is a limit only for `sendfile` and asynchronous writes before 6.9. It is an open bug again. |
 | H19 | [It takes root to lower `max_background`](limits-of-writes.md). | The mechanism is as described, but programs can use up 65,535. Each `POSIX_FADV_WILLNEED` of one page is a background read for which nobody waits, and `fuse_readahead` gives way to congestion only for pages beyond those asked for. They would all have to be unanswered at once. | The manual now says so. The node could refuse reads ahead once most of that room is taken. |
 | N177, for `read` | [The node does not know that there is a write](order-of-writes.md). | A `read` passes the gate, which waits for the inode's lock after a lapse. It does not after a new modification time, a direct handle's mapping, or [a recall that has done without the lock](inode-lock.md), although the node knows of each. | Let the gate wait then too. Until then this is an open bug, since the order of writes has no exception. |

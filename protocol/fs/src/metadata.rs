@@ -44,7 +44,7 @@ impl Metadata {
                 None => self.getattr(entry.ino).await,
             };
             match attr {
-                Ok(attr) if attr.nlink > 0 => {
+                Ok(attr) if attr.nlink > 0 && entry.leads_to(&attr) => {
                     self.predictor.borrow_mut().note_found(dir, &name, &attr);
                     return Ok(Some(attr));
                 }

@@ -198,7 +198,7 @@ impl Listings {
             let dots =
                 [(".", dir, AFTER_DOT), ("..", parent, AFTER_DOTS)].map(|(name, ino, next)| DirEntry {
                     name: Bytes::from_static(name.as_bytes()),
-                    entry: Entry { ino, kind: Kind::Directory },
+                    entry: Entry::new(ino, Kind::Directory),
                     next,
                 });
             entries.splice(..0, dots.into_iter().skip(offset as usize));
@@ -239,7 +239,7 @@ mod tests {
 
     #[test]
     fn a_page_with_one_name_twice_is_not_listed_for_ever() {
-        let (name, entry) = (Name::new(b"a").unwrap(), Entry { ino: Ino::ROOT, kind: Kind::File });
+        let (name, entry) = (Name::new(b"a").unwrap(), Entry::new(Ino::ROOT, Kind::File));
         let page = Page { after: None, entries: vec![(name.clone(), entry); 2], is_last: true };
         assert_eq!(page.following(Some(&name)).map(<[_]>::len), Some(0));
     }

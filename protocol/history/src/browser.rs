@@ -224,7 +224,7 @@ impl Browser {
     async fn page(&self, dir: Node, offset: u64, from: Option<Name>) -> Result<Listing> {
         let listed = |name: &[u8], snapshot, ino, kind| Listed {
             name: Bytes::copy_from_slice(name),
-            entry: Entry { ino: shown_ino(snapshot, ino), kind },
+            entry: Entry::new(shown_ino(snapshot, ino), kind),
         };
         let dots = [(".", dir.attr.ino), ("..", dir.attr.parent)].into_iter().filter(|_| offset == 0);
         let mut entries = Vec::from_iter(

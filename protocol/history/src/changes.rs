@@ -53,7 +53,7 @@ struct Renaming {
 type Renamings = BTreeMap<Ino, Renaming>;
 type Names = BTreeMap<Ino, BTreeSet<Link>>;
 
-fn renaming_of(all: &mut Renamings, Entry { ino, kind }: Entry) -> &mut Renaming {
+fn renaming_of(all: &mut Renamings, Entry { ino, kind, .. }: Entry) -> &mut Renaming {
     all.entry(ino).or_insert(Renaming { kind, lost: BTreeSet::new(), gained: BTreeSet::new() })
 }
 
@@ -75,7 +75,7 @@ impl History {
         // Each with the name that it has and the one that it had.
         let mut found: Vec<(ChangeKind, Entry, Option<&Link>, Option<&Link>)> = Vec::new();
         for (&ino, Renaming { kind, lost, gained }) in &renamings {
-            let (entry, moves) = (Entry { ino, kind: *kind }, lost.len().min(gained.len()));
+            let (entry, moves) = (Entry::new(ino, *kind), lost.len().min(gained.len()));
             let former = lost.first().or_else(|| names.get(&ino)?.difference(gained).next());
             found.extend(
                 gained.iter().zip(lost).map(|(to, from)| (ChangeKind::Moved, entry, Some(to), Some(from))),
@@ -84,7 +84,7 @@ impl History {
             found.extend(lost.iter().skip(moves).map(|from| (ChangeKind::Deleted, entry, None, Some(from))));
         }
         for (&ino, links) in &names {
-            let entry = Entry { ino, kind: after[&ino].attr.kind };
+            let entry = after[&ino].attr.entry();
             let links = links.iter().map(Some).chain((ino == Ino::ROOT).then_some(None));
             found.extend(links.filter_map(|link| Some((kind_of(&ino)?, entry, link, None))));
         }
@@ -220,8 +220,7 @@ impl History {
         self.version(Epoch::END, dir).await?.ok_or(Refusal::NotFound)?;
         let dirs = self.ancestry(Epoch::END, [dir].into()).await?;
         let links = links_down_to(dirs[&dir].first(), &dirs)?;
-        let entries =
-            links.iter().map(|it| it.dir).chain([dir]).map(|ino| Entry { ino, kind: Kind::Directory });
+        let entries = links.iter().map(|it| it.dir).chain([dir]).map(|ino| Entry::new(ino, Kind::Directory));
         Ok(Trail { entries: entries.collect(), names: links.iter().map(|it| it.name.clone()).collect() })
     }
 

@@ -120,7 +120,7 @@ impl Guest {
         Ok(answer)
     }
 
-    fn reach(&self, snapshot: Epoch, Entry { ino, kind }: Entry) -> Result<()> {
+    fn reach(&self, snapshot: Epoch, Entry { ino, kind, .. }: Entry) -> Result<()> {
         let mut reached = self.reached.borrow_mut();
         if reached.len() >= REACHED_MAX {
             return Err(Error::NeedsRoot);

@@ -132,7 +132,11 @@ impl History {
     }
 
     pub async fn lookup(&self, snapshot: Epoch, dir: Ino, name: &Name) -> Result<Option<Entry>> {
-        Ok(unpack!(self.ask(dir.shard(), snapshot, Question::Lookup(dir, name.clone())).await?, Entry))
+        let found =
+            unpack!(self.ask(dir.shard(), snapshot, Question::Lookup(dir, name.clone())).await?, Entry);
+        let mut names = Vec::from_iter(found.map(|entry| (name.clone(), entry)));
+        self.drop_false_names(snapshot, dir, &mut names).await?;
+        Ok(names.pop().map(|(_, entry)| entry))
     }
 
     pub async fn list_page(
@@ -141,7 +145,22 @@ impl History {
         dir: Ino,
         from: Option<Name>,
     ) -> Result<Page<(Name, Entry), Name>> {
-        Ok(unpack!(self.ask(dir.shard(), snapshot, Question::List(dir, from)).await?, Entries))
+        let mut page = unpack!(self.ask(dir.shard(), snapshot, Question::List(dir, from)).await?, Entries);
+        self.drop_false_names(snapshot, dir, &mut page.items).await?;
+        Ok(page)
+    }
+
+    /// Those whose numbers are other inodes', because the two shards are of different histories.
+    async fn drop_false_names(
+        &self,
+        snapshot: Epoch,
+        dir: Ino,
+        names: &mut Vec<(Name, Entry)>,
+    ) -> Result<()> {
+        let elsewhere = names.iter().map(|(_, entry)| entry.ino).filter(|ino| ino.shard() != dir.shard());
+        let versions = self.versions(snapshot, elsewhere).await?;
+        names.retain(|(_, entry)| versions.get(&entry.ino).is_none_or(|it| entry.leads_to(&it.attr)));
+        Ok(())
     }
 
     pub async fn list(&self, snapshot: Epoch, dir: Ino) -> Result<Vec<(Name, Entry)>> {

@@ -183,7 +183,7 @@ impl<'a, M: Mount> Restore<'a, M> {
             let missing = trail.prefix(trail.entries.len());
             let case = self.history.case_of(self.snapshot, &missing).await?.ok_or(Refusal::NotFound)?;
             let outcome = self.revive(trail.entries[trail.entries.len() - 1].ino, &[case]).await?.pop_first();
-            trail.entries.push(Entry { ino: outcome.ok_or(Refusal::Invalid)?.1?, kind: Kind::Directory });
+            trail.entries.push(Entry::new(outcome.ok_or(Refusal::Invalid)?.1?, Kind::Directory));
         }
         let below = self
             .treat(trail.entries[depth].ino, &trail.prefix(depth).path(), vec![top], trail.names.is_empty())
@@ -339,7 +339,7 @@ impl<'a, M: Mount> Restore<'a, M> {
     }
 
     async fn revive(&self, dir: Ino, cases: &[Case]) -> Result<BTreeMap<Name, Result<Ino, Refusal>>> {
-        let entry = |it: &Version| Entry { ino: it.attr.ino, kind: it.attr.kind };
+        let entry = |it: &Version| it.attr.entry();
         let name = |it: &Case| OldName {
             name: it.name.clone(),
             entry: entry(&it.old),

@@ -100,10 +100,10 @@ impl History {
 
     /// `dir`, and then what each name leads to, until one is missing.
     async fn follow(&self, snapshot: Epoch, dir: Ino, names: &[Name]) -> Result<Vec<Entry>> {
-        let mut entries = vec![Entry { ino: dir, kind: Kind::Directory }];
+        let mut entries = vec![Entry::new(dir, Kind::Directory)];
         for (depth, name) in names.iter().enumerate() {
             match entries.get(depth) {
-                Some(&Entry { ino, kind: Kind::Directory }) => {
+                Some(&Entry { ino, kind: Kind::Directory, .. }) => {
                     entries.extend(self.lookup(snapshot, ino, name).await?)
                 }
                 _ => break,

@@ -159,7 +159,7 @@ impl Manager {
     pub(crate) async fn drain_for_name(
         self: &Rc<Self>,
         submit: &Submit,
-        Entry { ino, kind }: Entry,
+        Entry { ino, kind, .. }: Entry,
         replaces: bool,
     ) -> Result<Option<Step>, Failure> {
         if submit.handover != Some(Handover::Drain) || kind != Kind::File {

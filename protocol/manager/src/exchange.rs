@@ -60,7 +60,7 @@ impl Manager {
         let steps = [(one, a, b), (other, b, a)].into_iter().flat_map(|(name, from, to)| {
             [
                 Step::Entry { dir, name: name.clone(), expect: Some(from), set: Some(to) },
-                Step::Move { ino: to.ino, to: dir, name: name.clone() },
+                Step::move_to(to.ino, &found[0].dir, name),
             ]
         });
         transaction.take_steps(steps.collect(), Ok(Done::Applied)).await??;

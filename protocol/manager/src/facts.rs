@@ -75,7 +75,7 @@ impl<'a> Facts<'a> {
     pub fn leads(&self, dir: Ino, after: Option<&Name>) -> Result<Found, Refusal> {
         let page = self.applied.entries(dir, after, PAGE_ENTRIES_MAX)?;
         let more_after = page.get(PAGE_ENTRIES_MAX - 1).map(|(name, _)| name.clone());
-        let is_lead = |&Entry { ino, kind }: &Entry| match kind {
+        let is_lead = |&Entry { ino, kind, .. }: &Entry| match kind {
             Kind::File => {
                 ino.shard() != self.manager.shard || self.applied.writers(ino) != Writers::default()
             }

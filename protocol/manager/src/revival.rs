@@ -122,7 +122,7 @@ impl Manager {
                 (_, Err(refusal)) => Err(refusal),
                 (_, Ok((kind, _))) if kind != entry.kind => Err(Refusal::Invalid),
                 (_, Ok((_, Exhumed::Directory(old)))) => {
-                    let add = vec![Step::Add(Newborn::like(*old, dir).named(name))];
+                    let add = vec![Step::Add(Newborn::like(*old, &found.dir).named(name))];
                     return match self.give_name(transaction, (dir, name), shard, add, |_| true).await?? {
                         Done::Inode(made) => Ok(vec![Ok(made.ino)]),
                         _ => Err(Refusal::Invalid.into()),

@@ -10,7 +10,7 @@ use std::time::Duration;
 use larkfs_base::Level;
 use larkfs_host::Signal;
 use larkfs_map::{Allotment, Petition};
-use larkfs_meta::Redirect;
+use larkfs_meta::{Generation, Redirect};
 use larkfs_replica::is_leap_between;
 use larkfs_shard::{Effects, serials_per_allotment, skip_serials};
 use rand::Rng;
@@ -38,6 +38,13 @@ impl LastSerial {
 impl Manager {
     fn allotment(&self) -> Option<Allotment> {
         self.view.map().allotments.get(&self.shard).copied()
+    }
+
+    pub(crate) fn generation(&self) -> Generation {
+        match self.view.map().allows(Level(8)) {
+            true => Generation::of_term(self.term().0),
+            false => Generation::default(),
+        }
     }
 
     /// Before the term's first change. Only a shard that may have forgotten something waits for the council.

@@ -53,6 +53,28 @@ pub struct Attr {
     pub written_in: Epoch,
     #[serde(with = "Since::<6>")]
     pub scratch: Scratch,
+    #[serde(with = "Since::<8>")]
+    pub generation: Generation,
+    /// Of the directory in which it was made, or to which it was last moved.
+    #[serde(with = "Since::<8>")]
+    pub dir_generation: Generation,
+}
+
+/// Tells two inodes of one number apart. Only two histories of a shard can have such, and an operator may mix their shards.
+/// The default is not known, as for an inode from before level 8. See journal/inode-numbers.md.
+#[derive(Debug, Clone, Copy, Default, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+pub struct Generation(u32);
+
+impl Generation {
+    /// Of the inodes that a manager numbers in this term. No two futures of a shard share a term.
+    pub fn of_term(term: u64) -> Generation {
+        Generation((term as u32).max(1))
+    }
+
+    /// Whether a record that has this generation beside an inode's number can mean the inode that has the `actual` one.
+    pub fn admits(self, actual: Generation) -> bool {
+        self == actual || self == Generation::default()
+    }
 }
 
 /// Nothing below a scratch directory has any history.
@@ -90,7 +112,14 @@ impl Attr {
             stamps: Default::default(),
             written_in: Epoch::default(),
             scratch: Scratch::Outside,
+            generation: Generation::default(),
+            dir_generation: Generation::default(),
         }
+    }
+
+    /// What each of its names holds.
+    pub fn entry(&self) -> Entry {
+        Entry { ino: self.ino, kind: self.kind, generation: self.generation }
     }
 
     /// What all that is in this directory has.
@@ -115,6 +144,20 @@ pub struct Stamps {
 pub struct Entry {
     pub ino: Ino,
     pub kind: Kind,
+    #[serde(with = "Since::<8>")]
+    pub generation: Generation,
+}
+
+impl Entry {
+    /// For whichever inode has that number. A directory stores only an [`Attr::entry`].
+    pub fn new(ino: Ino, kind: Kind) -> Entry {
+        Entry { ino, kind, generation: Generation::default() }
+    }
+
+    /// A name that does not lead to the inode of its number is as dangling as if there were none.
+    pub fn leads_to(self, attr: &Attr) -> bool {
+        self.ino == attr.ino && self.generation.admits(attr.generation)
+    }
 }
 
 /// Extended attributes by name, POSIX ACLs included.

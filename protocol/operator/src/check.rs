@@ -8,7 +8,7 @@ use std::time::Duration;
 
 use futures::future::join_all;
 use larkfs_base::{Ino, NodeId, Segment, ShardId};
-use larkfs_meta::{Entry, Kind, Name, Refusal, SegmentState, Verify};
+use larkfs_meta::{Attr, Entry, Kind, Name, Refusal, SegmentState, Verify};
 use larkfs_shard::Link;
 use larkfs_store::ask_holders;
 use larkfs_stripe::Fragment;
@@ -148,7 +148,7 @@ impl Operator {
         let (mut segments, mut bytes, mut next) = (BTreeSet::new(), 0, Some(0));
         while let Some(from) = next {
             let inspected = match self.inspect_inode(entry.ino, from).await {
-                Ok(found) if found.view.attr.kind == entry.kind && found.view.attr.nlink > 0 => found,
+                Ok(found) if is_named_by(entry, &found.view.attr) => found,
                 Ok(_) | Err(OperatorError::Refused(_)) => return Err(Condition::Dangling),
                 Err(_) => return Err(Condition::Unavailable),
             };
@@ -206,4 +206,8 @@ impl Operator {
             .and_then(|(group, slot)| group.slots.get(slot));
         slot.into_iter().flat_map(|slot| slot.holders()).collect()
     }
+}
+
+fn is_named_by(entry: Entry, attr: &Attr) -> bool {
+    entry.leads_to(attr) && attr.kind == entry.kind && attr.nlink > 0
 }

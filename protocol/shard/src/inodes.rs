@@ -3,7 +3,7 @@
 use larkfs_base::codec::Since;
 use larkfs_base::{Bytes, Epoch, Ino, KIB, ShardId, Timestamp};
 use larkfs_meta::{
-    ACCESS_ACL, Acl, Attr, CAPABILITY_XATTR, Caller, DEFAULT_ACL, Data, Extent, FILE_BYTES_MAX,
+    ACCESS_ACL, Acl, Attr, CAPABILITY_XATTR, Caller, DEFAULT_ACL, Data, Extent, FILE_BYTES_MAX, Generation,
     INLINE_BYTES_MAX, InodeView, Kind, ListedWriter, Name, NewInode, Refusal, Revocation, Scratch, SetAttr,
     Stamps, Token, WriteMode, XattrMode, Xattrs,
 };
@@ -54,6 +54,8 @@ pub fn founding_batch(shard: ShardId) -> Batch {
             writer: None,
             name: None,
             scratch: Scratch::Outside,
+            generation: Generation::default(),
+            dir_generation: Generation::default(),
         });
     }
     draft.finish().0
@@ -84,6 +86,11 @@ pub struct Newborn {
     writer: Option<ListedWriter>,
     #[serde(with = "Since::<6>")]
     scratch: Scratch,
+    /// It gets this with its number.
+    #[serde(with = "Since::<8>")]
+    pub(crate) generation: Generation,
+    #[serde(with = "Since::<8>")]
+    dir_generation: Generation,
 }
 
 /// An inode that has no name left.
@@ -103,10 +110,20 @@ pub(crate) struct Orphan {
 
 impl Newborn {
     /// An empty directory in `parent` with the owner, mode and extended attributes of `old`.
-    pub fn like(old: Version, parent: Ino) -> Newborn {
+    pub fn like(old: Version, parent: &Attr) -> Newborn {
         let Attr { kind, mode, uid, gid, rdev, scratch, .. } = old.attr;
         let inode = NewInode { kind, mode, umask: 0, uid, gid, rdev, contents: Bytes::new() };
-        Newborn { ino: Ino::default(), parent, name: None, inode, xattrs: old.xattrs, writer: None, scratch }
+        Newborn {
+            ino: Ino::default(),
+            parent: parent.ino,
+            name: None,
+            inode,
+            xattrs: old.xattrs,
+            writer: None,
+            scratch,
+            generation: Generation::default(),
+            dir_generation: parent.generation,
+        }
     }
 
     pub fn opened_by(self, writer: Option<ListedWriter>) -> Newborn {
@@ -201,6 +218,8 @@ impl State<'_> {
             writer: None,
             name: None,
             scratch: parent.scratch_below(),
+            generation: Generation::default(),
+            dir_generation: parent.generation,
         })
     }
 
@@ -253,7 +272,7 @@ impl Draft<'_> {
 
     pub(crate) fn add_inode(
         &mut self,
-        Newborn { ino, parent, name, inode, xattrs, writer, scratch }: &Newborn,
+        Newborn { ino, parent, name, inode, xattrs, writer, scratch, generation, dir_generation }: &Newborn,
     ) -> Attr {
         let is_directory = inode.kind == Kind::Directory;
         let size = inode.contents.len() as u64;
@@ -278,6 +297,8 @@ impl Draft<'_> {
             stamps: Stamps { attributes: self.stamp, contents: self.stamp, names: self.stamp },
             written_in: self.effects.epoch,
             scratch: *scratch,
+            generation: *generation,
+            dir_generation: *dir_generation,
         };
         if size > 0 {
             self.add_new_extent(

@@ -5,7 +5,8 @@
 //! size is the number of its entries.
 
 use larkfs_base::Ino;
-use larkfs_meta::{Attr, Entry, Kind, Name, Refusal, Token, WriterId};
+use larkfs_base::codec::Since;
+use larkfs_meta::{Attr, Entry, Generation, Kind, Name, Refusal, Token, WriterId};
 use serde::{Deserialize, Serialize};
 
 use crate::inodes::{Orphan, next_change_time};
@@ -32,6 +33,8 @@ pub enum Step {
         ino: Ino,
         to: Ino,
         name: Name,
+        #[serde(with = "Since::<8>")]
+        dir_generation: Generation,
     },
     /// In the root's shard: while this is prepared, no other directory changes its parent.
     HoldTree,
@@ -50,6 +53,10 @@ pub enum Step {
 }
 
 impl Step {
+    pub fn move_to(ino: Ino, dir: &Attr, name: &Name) -> Step {
+        Step::Move { ino, to: dir.ino, name: name.clone(), dir_generation: dir.generation }
+    }
+
     /// The inode in whose shard it happens, unless any shard will do.
     pub fn ino(&self) -> Option<Ino> {
         match *self {
@@ -98,8 +105,9 @@ impl Draft<'_> {
             }
             Step::Link(ino) => return Ok(Some(self.link(*ino)?)),
             Step::Unlink(ino) => return Ok(Some(self.unlink(*ino)?)),
-            Step::Move { ino, to, name } => {
+            Step::Move { ino, to, name, dir_generation } => {
                 let mut attr = self.load_named(*ino)?;
+                attr.dir_generation = *dir_generation;
                 if attr.kind == Kind::Directory {
                     attr.parent = *to;
                 }
@@ -118,7 +126,7 @@ impl Draft<'_> {
     pub(crate) fn number(&mut self, newborn: &mut Newborn) -> Result<(), Refusal> {
         if newborn.ino == Ino::default() {
             self.check_serials()?;
-            newborn.ino = self.take_ino();
+            (newborn.ino, newborn.generation) = (self.take_ino(), self.generation);
         }
         Ok(())
     }

@@ -4,7 +4,7 @@
 //! is abandoned, it is reaped like any orphan.
 
 use larkfs_base::{Epoch, Ino, KIB};
-use larkfs_meta::{Attr, Kind, Refusal, Token, WriteMode};
+use larkfs_meta::{Attr, Generation, Kind, Refusal, Token, WriteMode};
 use serde::{Deserialize, Serialize};
 
 use crate::inodes::Orphan;
@@ -66,7 +66,16 @@ impl Draft<'_> {
         let revivals = self.state().get(keys::revivals()).unwrap_or_default().saturating_add(1);
         self.put(keys::revivals(), &revivals);
         let version = attr.version.max(u64::from(revivals) << u32::BITS);
-        let mut attr = Attr { nlink: 0, version, rights_version: version, names_version: version, ..attr };
+        // Its directory may have been made anew.
+        let dir_generation = Generation::default();
+        let mut attr = Attr {
+            nlink: 0,
+            version,
+            rights_version: version,
+            names_version: version,
+            dir_generation,
+            ..attr
+        };
         if !xattrs.is_empty() {
             self.put(keys::xattrs(attr.ino), &xattrs);
         }

@@ -9,6 +9,7 @@ mod deposed;
 mod early_backups;
 mod failover;
 mod founding;
+mod generations;
 mod hidden_damage;
 mod history;
 mod joining;

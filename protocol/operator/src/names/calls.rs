@@ -82,7 +82,7 @@ impl Request for Recount {
 
 impl Operator {
     /// Changes a name, and not its inode. Returns false if the name is not as expected.
-    pub(crate) async fn set_name(
+    pub async fn set_name(
         &self,
         link: &Link,
         expect: Option<Entry>,

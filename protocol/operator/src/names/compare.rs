@@ -16,7 +16,7 @@ use larkfs_base::{Ino, ShardId};
 use larkfs_host::Work;
 use larkfs_host::rpc::Request;
 use larkfs_map::Petition;
-use larkfs_meta::{Attr, Entry, Kind, Redirect, Refusal};
+use larkfs_meta::{Attr, Entry, Generation, Kind, Redirect, Refusal};
 use larkfs_shard::Link;
 
 use super::calls::{ListInodes, ListLinks, RECORDS_PER_PAGE, ReadInodes};
@@ -39,11 +39,11 @@ type Inodes = BTreeMap<Ino, (Attr, Option<Link>)>;
 
 /// For each inode and parent, how many more names have been met than the inode counts. A file's parent is zero.
 #[derive(Default)]
-struct Balances(RefCell<BTreeMap<(Ino, Ino), i64>>);
+struct Balances(RefCell<BTreeMap<(Ino, Generation, Ino), i64>>);
 
 impl Balances {
-    fn add(&self, ino: Ino, parent: Ino, names: i64) {
-        match self.0.borrow_mut().entry((ino, parent)) {
+    fn add(&self, Entry { ino, generation, .. }: Entry, parent: Ino, names: i64) {
+        match self.0.borrow_mut().entry((ino, generation, parent)) {
             Slot::Occupied(slot) if *slot.get() == -names => drop(slot.remove()),
             Slot::Vacant(_) if names == 0 => {}
             slot => *slot.or_default() += names,
@@ -61,7 +61,7 @@ impl Operator {
             }
             let names = RefCell::new(BTreeMap::<Ino, Vec<Link>>::new());
             let note = |link, entry: Entry| {
-                if before.contains_key(&entry.ino) {
+                if before.get(&entry.ino).is_some_and(|(attr, _)| entry.leads_to(attr)) {
                     names.borrow_mut().entry(entry.ino).or_default().push(link);
                 }
             };
@@ -95,8 +95,8 @@ impl Operator {
 
     async fn find_suspects(&self) -> Result<BTreeSet<Ino>, OperatorError> {
         let (balances, parents) = (Balances::default(), RefCell::new(BTreeMap::new()));
-        let count = |link: Link, Entry { ino, kind }| {
-            balances.add(ino, if kind == Kind::Directory { link.dir } else { Ino::default() }, 1);
+        let count = |link: Link, entry: Entry| {
+            balances.add(entry, if entry.kind == Kind::Directory { link.dir } else { Ino::default() }, 1);
         };
         let read = async |shard| {
             self.read_links(shard, &count).await?;
@@ -105,7 +105,7 @@ impl Operator {
                 let page = self.read_page(shard, |complaint| ListInodes { from, complaint }).await?;
                 self.view.host().charge(Work::Items(page.len()));
                 for attr in page.iter().filter(|attr| attr.ino != Ino::ROOT) {
-                    balances.add(attr.ino, attr.parent, -i64::from(names_counted(attr)));
+                    balances.add(attr.entry(), attr.parent, -i64::from(names_counted(attr)));
                     if attr.kind == Kind::Directory {
                         parents.borrow_mut().insert(attr.ino, attr.parent);
                     }
@@ -116,7 +116,7 @@ impl Operator {
         };
         self.in_each_shard(read).await?;
         let looping = self.find_loops(parents.take()).await.into_iter().flatten();
-        Ok(balances.0.take().into_keys().map(|(ino, _)| ino).chain(looping).collect())
+        Ok(balances.0.take().into_keys().map(|(ino, ..)| ino).chain(looping).collect())
     }
 
     /// Each set of directories that are their own ancestors.

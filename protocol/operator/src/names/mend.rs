@@ -4,7 +4,7 @@
 //! another disagreement, which the next comparison finds.
 
 use larkfs_base::{Bytes, Ino};
-use larkfs_meta::{Attr, Entry, Kind, Name, NewInode, Refusal};
+use larkfs_meta::{Attr, Kind, Name, NewInode, Refusal};
 use larkfs_shard::Link;
 use rand::Rng;
 
@@ -37,12 +37,12 @@ impl Operator {
     /// Returns a name that the inode has now, or `None` if a user has come in between.
     async fn rename_or_recount(&self, case: &Case) -> Result<Option<Link>, OperatorError> {
         let Case { mismatch, attr, last_name, names } = case;
-        let entry = Some(Entry { ino: attr.ino, kind: attr.kind });
+        let entry = Some(attr.entry());
         let rank = |link: &&Link| (Some(*link) == last_name.as_ref(), link.dir == attr.parent);
         let kept = names.iter().max_by_key(rank).filter(|_| *mismatch != Mismatch::BelowItself);
         let link = match (kept, last_name) {
             (Some(kept), _) => kept.clone(),
-            (None, Some(last)) if names.is_empty() && self.is_free(last).await? => last.clone(),
+            (None, Some(last)) if names.is_empty() && self.is_free(last, attr).await? => last.clone(),
             (None, _) => self.name_in_lost_and_found(attr, last_name.as_ref().or(names.first())).await?,
         };
         let count = u32::try_from(names.len().max(1)).unwrap_or(u32::MAX);
@@ -57,9 +57,11 @@ impl Operator {
         Ok(Some(link))
     }
 
-    /// Whether the directory exists, and lacks that name.
-    async fn is_free(&self, link: &Link) -> Result<bool, OperatorError> {
-        self.set_name(link, None, None).await
+    /// Whether the directory of the inode's last name exists, and lacks that name.
+    async fn is_free(&self, link: &Link, attr: &Attr) -> Result<bool, OperatorError> {
+        let dir = self.read_inodes(&[link.dir].into()).await?.remove(&link.dir);
+        Ok(dir.is_some_and(|(dir, _)| attr.dir_generation.admits(dir.generation))
+            && self.set_name(link, None, None).await?)
     }
 
     /// The inode's number makes the name unique. The number of its lost directory keeps it beside its neighbours.

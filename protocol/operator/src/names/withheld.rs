@@ -38,7 +38,7 @@ impl Request for SetWithheld {
 }
 
 impl Operator {
-    /// Removes a name that leads to no inode. No inode number is used twice, so it can only ever lead anywhere again if a
+    /// Removes a name that leads to no inode. No later inode has its number and generation, so it can only ever lead anywhere again if a
     /// missing shard turns up.
     pub(crate) async fn remove_dangling_name(&self, link: &Link, entry: Entry) -> Result<(), OperatorError> {
         if self.view.map().is_placeholder(entry.ino.shard()) {
@@ -59,7 +59,7 @@ impl Operator {
                 page.retain(|(_, entry)| !self.view.map().is_placeholder(entry.ino.shard()));
                 let inodes = self.read_inodes(&page.iter().map(|(_, entry)| entry.ino).collect()).await?;
                 for (link, entry) in page {
-                    if inodes.contains_key(&entry.ino) {
+                    if inodes.get(&entry.ino).is_some_and(|(attr, _)| entry.leads_to(attr)) {
                         self.set_name(&link, None, Some(entry)).await?;
                     }
                     self.set_withheld(&link, entry, false).await?;

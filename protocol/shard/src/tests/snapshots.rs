@@ -109,12 +109,8 @@ impl Rig {
     /// Also unlinks what had the name.
     fn set_name(&mut self, name: &Name, set: Option<Ino>, step: Option<Step>) {
         let (dir, expect) = (Ino::ROOT, self.state().entry(Ino::ROOT, name).unwrap());
-        let entry = Step::Entry {
-            dir,
-            name: name.clone(),
-            expect,
-            set: set.map(|ino| Entry { ino, kind: Kind::File }),
-        };
+        let entry =
+            Step::Entry { dir, name: name.clone(), expect, set: set.map(|ino| Entry::new(ino, Kind::File)) };
         let steps =
             Vec::from_iter([entry].into_iter().chain(expect.map(|it| Step::Unlink(it.ino))).chain(step));
         self.change(|draft| draft.take_steps(&steps)).unwrap();
