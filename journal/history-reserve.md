@@ -26,6 +26,8 @@ Nobody knows what a snapshot frees until it has gone. The chair knows only how m
 They go in rounds a second apart, of 1, 4, 16 and so on, but of no more than the last round's yield says are needed.
 
 ## What went wrong on the way
+- **A shard's reserve shrank as its junk was deleted** (N340). The markers of the junk's absence from older snapshots then passed for a surplus, and all 130 snapshots went unless a compaction ended the shortage first.
+  The test of a flooded shard had won that race by chance, and lost it once inodes had generations. The reserve is now a share of the largest table of the shortage. We first blamed snapshots that were taken amid the deletion, but none is.
 - **The first trial always dropped the newest above 95%, and the oldest below.** By reading, a job that is cleared away at 80% still costs everything once the disks fill again, and one small deletion of an old file on full disks costs all the history.
 - **That trial's test of a deletion got `ENOSPC` from the next save,** and was changed to measure the freed room. We did not replay it, but found two causes by reading, and both are gone. The refused job had accepted writes that waited for the same room ([accepted-bytes.md](accepted-bytes.md)).
   And a save waited only for room of over 1.5%, so after a small deletion it gave up at 2.2 s, amid the rounds. Any surplus of history now keeps it waiting. The test saves at once again.

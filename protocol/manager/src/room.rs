@@ -95,8 +95,12 @@ impl Manager {
             })
         };
         let (mut reported, mut first_bytes) = (scopeguard::guard(false, |was| report(was, false)), None);
+        let mut table_bytes = 0;
         loop {
-            let (began, reserve_bytes) = (self.host().now(), self.reserve_for_old_records());
+            // Or the reserve would shrink with each deletion, until the older history was a surplus too.
+            table_bytes = self.table_bytes().max(table_bytes);
+            let percent = u64::from(self.view.map().catalog.reserve_percent());
+            let (began, reserve_bytes) = (self.host().now(), table_bytes / 100 * percent);
             let bytes = self.measure_old_records(reserve_bytes).await;
             let kept_bytes = reserve_bytes.min(*first_bytes.get_or_insert(bytes) + ENOUGH_BYTES as u64);
             let has_surplus = bytes > kept_bytes
@@ -108,12 +112,12 @@ impl Manager {
         }
     }
 
-    /// A small shard may keep as much as an average one, since it is not what has filled the disk.
-    fn reserve_for_old_records(&self) -> u64 {
+    /// What the reserve is a share of. A small shard may keep as much as an average one, since it is not what has filled the disk.
+    fn table_bytes(&self) -> u64 {
         let (map, space) = (self.view.map(), self.view.report().space);
         let replicas = map.shards.iter().filter(|it| it.replicas.contains(&self.view.replica())).count();
         let mean_bytes = (space.metadata_bytes + space.capacity_bytes / 100) / replicas.max(1) as u64;
-        self.leader.stored_bytes().max(mean_bytes) / 100 * u64::from(map.catalog.reserve_percent())
+        self.leader.stored_bytes().max(mean_bytes)
     }
 
     /// It stops once they exceed `enough_bytes`.
