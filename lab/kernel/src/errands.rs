@@ -10,8 +10,8 @@ use futures::channel::oneshot;
 use larkfs_base::{Ino, Instant};
 use larkfs_fs::{Attr, Caller, Capability, Lineage, Name};
 use larkfs_vfs::{
-    Abilities, AttrChange, ErrandId, Fh, Finished, Kernel, KernelCopy, OpenReply, Origin, Protections,
-    RenameMode, SystemCall, Vnode,
+    Abilities, AttrChange, ErrandId, Fh, Finished, Kernel, KernelCopy, Lookup, OpenReply, Origin,
+    Protections, RenameMode, SystemCall, Vnode,
 };
 
 use crate::files::File;
@@ -58,7 +58,7 @@ impl Linux {
         vnode: Vnode,
         call: impl AsyncFnOnce(&Thread, Rc<Inode>) -> T + 'static,
     ) -> Finished<T> {
-        self.run(errand, async move |thread| match thread.linux.open_by_handle(vnode) {
+        self.run(errand, async move |thread| match thread.reach(vnode).await {
             Some(inode) => call(thread, inode).await,
             None => T::default(),
         })
@@ -85,10 +85,24 @@ impl Linux {
     }
 }
 
+impl Thread {
+    async fn reach(&self, vnode: Vnode) -> Option<Rc<Inode>> {
+        if !self.linux.lacks_privilege.get() {
+            return self.linux.open_by_handle(vnode);
+        }
+        let (asked_at, name) = (self.linux.attr_version.get(), vnode.0.to_string());
+        match self.ask(async |vfs, origin| vfs.lookup(origin, Vnode::SIDE_DOOR, name.as_bytes()).await).await
+        {
+            Ok(Lookup::Found(entry)) => Some(self.take_entry(entry, Some(asked_at)).await),
+            _ => None,
+        }
+    }
+}
+
 impl Kernel for Linux {
     fn abilities(&self) -> Abilities {
         Abilities {
-            opens_by_handle: true,
+            opens_by_handle: !self.lacks_privilege.get(),
             maps_direct_files: self.settings.is_recent,
             advances_direct_files: !self.keeps_positions.get(),
             copies_write_backs: !self.settings.is_recent,
@@ -259,7 +273,7 @@ impl Kernel for Linux {
     }
 
     fn process_of(&self, thread: u32) -> Option<u32> {
-        Some(thread)
+        Some(thread).filter(|it| !self.ended_errands.borrow().contains(it))
     }
 
     /// Each thread is a process with no parent, and its descriptors cannot be seen.

@@ -13,6 +13,7 @@ use larkfs_vfs::{AttrChange, AttrReply, EntryReply, Fh, Result, Vnode};
 use crate::linux::{Linux, Thread};
 use crate::names::Names;
 use crate::pages::PageCache;
+use crate::stops::NEXT_RESIZER;
 
 const READERS_MAX: usize = 1 << 20;
 
@@ -145,6 +146,9 @@ impl Thread {
         if new.kind == Kind::File && (old.size, old.mtime) != (new.size, new.mtime) {
             self.may_be_preempted().await;
             if old.size != new.size {
+                if self.origin.errand.is_some() && !self.linux.stops.holds(NEXT_RESIZER) {
+                    self.linux.stops.take_step(NEXT_RESIZER).await;
+                }
                 self.cut_pages(inode, new.size).await;
             }
             self.drop_pages(inode, 0..u64::MAX).await;

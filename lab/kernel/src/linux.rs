@@ -1,7 +1,7 @@
 //! One machine's kernel, and its connection to the node.
 
 use std::cell::{Cell, RefCell};
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::rc::{Rc, Weak};
 use std::time::Duration;
 
@@ -57,6 +57,8 @@ pub struct Linux {
     pub(crate) hurry_began: Signal,
     pub(crate) stops: Rc<Stops>,
     pub(crate) keeps_positions: Cell<bool>,
+    pub(crate) lacks_privilege: Cell<bool>,
+    pub(crate) ended_errands: RefCell<BTreeSet<u32>>,
     pub(crate) drop_delay: Cell<Duration>,
     node: Cell<NodeState>,
     /// How many of the node's processes have died.
@@ -99,6 +101,8 @@ impl Linux {
             hurry_began: Signal::default(),
             stops: Rc::default(),
             keeps_positions: Cell::new(false),
+            lacks_privilege: Cell::new(false),
+            ended_errands: RefCell::default(),
             drop_delay: Cell::default(),
             node: Cell::new(NodeState::Dead),
             deaths: Cell::new(0),
@@ -133,6 +137,11 @@ impl Linux {
     /// Whether it is one of the builds in which io_uring leaves a direct handle's position as it is.
     pub fn keep_positions(&self, keeps: bool) {
         self.keeps_positions.set(keeps);
+    }
+
+    /// From now on the node cannot open files by handle.
+    pub fn take_privilege_away(&self) {
+        self.lacks_privilege.set(true);
     }
 
     /// Keeps each errand that is to drop pages from its core for so long.
@@ -304,5 +313,6 @@ impl Thread {
 impl Drop for Thread {
     fn drop(&mut self) {
         self.linux.system_calls.borrow_mut().remove(&self.origin.thread);
+        self.linux.ended_errands.borrow_mut().extend(self.origin.errand.map(|_| self.origin.thread));
     }
 }

@@ -10,6 +10,8 @@ use larkfs_host::Signal;
 pub(crate) const BORROWERS: u32 = u32::MAX;
 /// And this for that of every errand that is to refresh attributes.
 pub(crate) const REFRESHERS: u32 = u32::MAX - 1;
+/// And this for that of the next errand that takes another size in, before it clears any page.
+pub(crate) const NEXT_RESIZER: u32 = u32::MAX - 2;
 
 #[derive(Default)]
 pub(crate) struct Stops {
@@ -35,7 +37,7 @@ impl Stops {
         self.lifted.wait_until(|| !self.holds(thread)).await
     }
 
-    fn holds(&self, thread: u32) -> bool {
+    pub fn holds(&self, thread: u32) -> bool {
         self.steps_left.borrow().get(&thread) == Some(&None)
     }
 }

@@ -34,7 +34,7 @@ impl Vfs {
             return Ok(AttrReply { attr: attr_of_side_door(origin)?, timeout: Duration::ZERO });
         } else if let Some(errand) = self.errands.of(origin) {
             return Ok(AttrReply {
-                attr: Box::pin(self.attr_for(errand, vnode)).await?,
+                attr: Box::pin(self.attr_for(origin, errand, vnode)).await?,
                 timeout: Duration::ZERO,
             });
         }
@@ -145,11 +145,12 @@ impl Vfs {
         }
     }
 
-    async fn attr_for(&self, errand: Errand, vnode: Vnode) -> Result<Attr> {
+    async fn attr_for(&self, origin: Origin, errand: Errand, vnode: Vnode) -> Result<Attr> {
         if let Errand::Refresh(of, attr) = errand
             && of == vnode
             && !self.has_taker(vnode)
         {
+            self.note_refresher(origin, vnode, attr.size);
             return Ok(self.before_unlinks(vnode, self.with_newest_rights(vnode, *attr)));
         }
         let attr = match self.vnodes.with(vnode, |known| known.kind) {

@@ -16,7 +16,7 @@ pub struct Vnode(pub u64);
 impl Vnode {
     pub const ROOT: Vnode = Vnode(Ino::ROOT.0);
     /// See `side_door`. The root needs no alias.
-    pub(crate) const SIDE_DOOR: Vnode = Vnode(Ino::ROOT.0 | 1 << Self::ALIAS_SHIFT);
+    pub const SIDE_DOOR: Vnode = Vnode(Ino::ROOT.0 | 1 << Self::ALIAS_SHIFT);
     pub const ALIAS_MAX: u8 = 63;
     const ALIAS_SHIFT: u32 = 41;
     const ALIAS_MASK: u64 = (Self::ALIAS_MAX as u64) << Self::ALIAS_SHIFT;

@@ -1,5 +1,6 @@
 //! What the keeper needs for a lapse, and a restarted node in order to go on. Notes are in memory that outlives the node.
 
+use std::fmt::{self, Debug, Formatter};
 use std::ops::Range;
 use std::rc::Rc;
 
@@ -8,6 +9,7 @@ use serde::{Deserialize, Serialize};
 
 use crate::ids::{Fh, Vnode};
 use crate::keeper::Keeper;
+use crate::takers::Taker;
 use crate::types::OpenHandle;
 use crate::vnodes::Place;
 
@@ -75,6 +77,17 @@ pub enum Note {
     },
     /// The last name of this file that has had a timeout.
     Lent(Vnode, NotedPlace),
+    /// From level 8, as are the next two.
+    Taker(Vnode, Taker),
+    /// This thread has been given another size, and is not known to have let go of the inode's lock.
+    Resizer(Vnode, u32),
+    /// An errand has been given this size, and has not ended.
+    Refresher {
+        vnode: Vnode,
+        size: u64,
+        thread: u32,
+        process: u32,
+    },
 }
 
 /// A directory, and a name in it. The name is empty if it is too long.
@@ -107,6 +120,18 @@ pub(crate) struct Noted(Rc<dyn Keeper>, NoteId);
 impl Drop for Noted {
     fn drop(&mut self) {
         self.0.erase(self.1)
+    }
+}
+
+/// Something that the next process inherits, for as long as it has its note.
+pub(crate) struct Heritable<T> {
+    pub it: T,
+    pub noted: Option<Noted>,
+}
+
+impl<T: Debug> Debug for Heritable<T> {
+    fn fmt(&self, out: &mut Formatter) -> fmt::Result {
+        self.it.fmt(out)
     }
 }
 

@@ -4,10 +4,10 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 
-use larkfs_fs::Name;
+use larkfs_fs::{Kind, Name};
 
 use crate::ids::Vnode;
-use crate::notes::{Note, Noted};
+use crate::notes::{Heritable, Note, Noted};
 use crate::pages::WHOLE_FILE;
 use crate::renames::{Found, Kept};
 use crate::types::AccessMode;
@@ -21,6 +21,7 @@ impl Vfs {
         let (mut bookmarks, mut directories) = (BTreeMap::new(), BTreeMap::new());
         let (mut written, mut will_ask, mut readers) = (Vec::new(), Vec::new(), Vec::new());
         let (mut cuts, mut former_ends, mut lookups) = (Vec::new(), Vec::new(), Vec::new());
+        let mut refreshers = Vec::new();
         let unanswered = BTreeSet::from_iter(notes.iter().filter_map(|(note, _)| match *note {
             Note::Opening(fh) => Some(fh),
             _ => None,
@@ -43,6 +44,15 @@ impl Vfs {
                 Note::Client(note) => of_client.push((note, noted)),
                 Note::Written { vnode, thread, aim } => written.push((vnode, thread, aim, noted)),
                 Note::Cut(vnode, size) => cuts.push((vnode, size, noted)),
+                Note::Taker(vnode, taker) => self.inherit_taker(vnode, taker, noted),
+                Note::Resizer(vnode, it) => {
+                    let resizer = Heritable { it, noted: Some(noted) };
+                    self.vnodes
+                        .with(vnode, |known| (known.kind, known.resizer) = (Some(Kind::File), Some(resizer)))
+                }
+                Note::Refresher { vnode, size, thread, process } => {
+                    refreshers.push((vnode, size, thread, process, noted))
+                }
                 Note::FormerEnds(vnode, least, most) => former_ends.push((vnode, least..=most, noted)),
                 Note::RefusedRegion(region, thread) => self.refused_regions.add(region, thread, Some(noted)),
                 Note::LookedUp { thread, turn, place, given, names_version } => {
@@ -88,7 +98,15 @@ impl Vfs {
             let Some(pages) = self.pages.of(vnode) else { continue };
             threads.into_iter().for_each(|thread| pages.padding.note_reader(thread));
         }
-        cuts.into_iter().for_each(|(vnode, size, _noted)| self.inherit_cut(vnode, size));
+        let mut errands =
+            BTreeMap::from_iter(cuts.iter().map(|&(vnode, size, _)| ((vnode, size), Vec::new())));
+        for (vnode, size, thread, process, noted) in refreshers {
+            errands
+                .entry((vnode, size))
+                .or_default()
+                .push(self.inherit_refresher(vnode, thread, process, noted));
+        }
+        errands.into_iter().for_each(|((vnode, size), errands)| self.inherit_cut(vnode, size, errands));
         for (vnode, sizes, _noted) in former_ends {
             drop(self.pages.of(vnode).map(|pages| self.begin_resizing(pages, sizes)));
         }

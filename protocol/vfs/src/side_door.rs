@@ -1,6 +1,6 @@
-//! How the errands of a node without privilege reach an open file, since they cannot open it by handle.
+//! How the errands of a node without privilege reach a file, since they cannot open it by handle.
 //!
-//! The **side door** is a directory in the root, whose name is too long for any real one. It has each open vnode under its
+//! The **side door** is a directory in the root, whose name is too long for any real one. It has each regular file under its
 //! number. The kernel keeps it, so that no errand needs the lock of a directory that programs use.
 
 use std::time::Duration;
@@ -44,14 +44,24 @@ impl Vfs {
         }
         origin.errand.ok_or(Refusal::Denied)?;
         let vnode = str::from_utf8(name).ok().and_then(|it| it.parse().ok()).map(Vnode);
-        // The notice makes the kernel throw these attributes away.
+        // The notice makes the kernel throw these attributes away, unless it forgets the inode just now.
         let is_given =
-            |&it: &Vnode| self.pages.of(it).is_some() && self.kernel.expire(it) && self.vnodes.count_up(it);
+            |&it: &Vnode| self.is_behind_side_door(it) && self.kernel.expire(it) && self.vnodes.count_up(it);
         let vnode = vnode.filter(is_given).ok_or(Refusal::NotFound)?;
-        Ok(Some(entry(vnode, Attr::blank(vnode.ino(), Kind::File))))
+        let attr = self.vnodes.with(vnode, |known| {
+            let ((mode, uid, gid), mtime) =
+                (known.rights.unwrap_or_default(), known.mtime.unwrap_or_default());
+            Attr { size: *known.sizes.start(), mode, uid, gid, mtime, ..Attr::blank(vnode.ino(), Kind::File) }
+        });
+        Ok(Some(entry(vnode, attr)))
+    }
+
+    /// A directory can have no second name.
+    fn is_behind_side_door(&self, vnode: Vnode) -> bool {
+        self.pages.of(vnode).is_some() || self.vnodes.get(vnode, |known| known.kind) == Some(Some(Kind::File))
     }
 
     pub(crate) fn errands_reach(&self, vnode: Vnode) -> bool {
-        self.kernel.abilities().opens_by_handle || self.pages.of(vnode).is_some()
+        self.kernel.abilities().opens_by_handle || self.is_behind_side_door(vnode)
     }
 }

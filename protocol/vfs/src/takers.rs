@@ -7,26 +7,35 @@
 //!
 //! A taker that is given another size, or by a `link` another `mtime`, goes on to clear and drop pages. So only a truncation's
 //! answer has another size than the kernel's.
+//!
+//! A taker can outlast the node's process, so it is noted, and the next process waits for it in the same way.
 
+use std::cell::RefCell;
+use std::collections::VecDeque;
 use std::pin::pin;
 use std::time::Duration;
 
 use futures::future::select;
-use larkfs_base::Timestamp;
+use larkfs_base::{Level, Timestamp};
 use larkfs_fs::{Attr, Kind};
+use serde::{Deserialize, Serialize};
 
 use crate::ids::Vnode;
 use crate::kernel::KernelCopy;
+use crate::notes::{Heritable, Note, Noted};
 use crate::pages::{PAGE_BYTES, STUCK_AFTER};
 use crate::settling::PEEK_INTERVAL;
 use crate::types::{AttrReply, EntryReply, Origin};
 use crate::vfs::Vfs;
 use crate::vnodes::{Rights, rights_of};
 
+const RECENT_TAKERS_MAX: usize = 64;
+
 /// A caller that may have yet to take its answer in.
-#[derive(Debug, Clone, Copy, PartialEq, Eq)]
-pub(crate) struct Taker {
+#[derive(Debug, Clone, Copy, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Taker {
     thread: u32,
+    kind: Kind,
     stamp: Timestamp,
     /// It has this inode's lock until then.
     lock: Vnode,
@@ -39,12 +48,39 @@ pub(crate) struct Taker {
 
 impl Taker {
     /// For when somebody else has got the lock of `vnode`.
-    pub fn has_left(&self, vnode: Vnode) -> bool {
+    pub(crate) fn has_left(&self, vnode: Vnode) -> bool {
         self.lock == vnode
     }
 }
 
+/// Nobody may ever look for a stamp. But a thread's next call shows that its last has ended, which keeps the notes few.
+#[derive(Default)]
+pub(crate) struct RecentTakers(RefCell<VecDeque<(u32, Vnode)>>);
+
+impl RecentTakers {
+    /// Returns the vnode of that thread's last such call. All threads that cannot be seen have the number 0.
+    fn add(&self, thread: u32, vnode: Vnode) -> Option<Vnode> {
+        let mut recent = self.0.borrow_mut();
+        let last = recent.iter().position(|it| it.0 == thread).and_then(|index| recent.remove(index));
+        recent.truncate(RECENT_TAKERS_MAX - 1);
+        recent.push_front((thread, vnode));
+        Some(last.filter(|_| thread != 0)?.1)
+    }
+}
+
 impl Vfs {
+    pub(crate) fn inherit_taker(&self, vnode: Vnode, taker: Taker, noted: Noted) {
+        let taker = Heritable { it: Taker { changes_rights: true, ..taker }, noted: Some(noted) };
+        self.vnodes.with(vnode, |known| (known.kind, known.taker) = (Some(taker.it.kind), Some(taker)));
+    }
+
+    /// This thread's request is still waiting, although an earlier process may have noted its answer.
+    pub fn note_unanswered(&self, thread: u32) {
+        for vnode in self.vnodes.with_taker(|it| it.thread == thread) {
+            self.vnodes.get(vnode, |known| known.taker = None);
+        }
+    }
+
     pub(crate) fn has_taker(&self, vnode: Vnode) -> bool {
         self.taker(vnode).is_some()
     }
@@ -71,7 +107,7 @@ impl Vfs {
     }
 
     fn taker(&self, vnode: Vnode) -> Option<Taker> {
-        self.vnodes.get(vnode, |known| known.taker)?
+        self.vnodes.get(vnode, |known| known.taker.as_ref().map(|taker| taker.it))?
     }
 
     /// Looks once whether the last such answer has been taken in.
@@ -79,7 +115,9 @@ impl Vfs {
         let Some(taker) = self.taker(vnode) else { return };
         let copy = self.kernel.peek(vnode).await;
         self.vnodes.get(vnode, |known| {
-            if known.taker == Some(taker) && copy.is_none_or(|it| it.atime == taker.stamp) {
+            if known.taker.as_ref().is_some_and(|it| it.it == taker)
+                && copy.is_none_or(|it| it.atime == taker.stamp)
+            {
                 // Not the copy's, since a `stat` takes no lock, and can pair the stamp with the former mode or owner.
                 (known.taker, known.rights) = (None, copy.map(|_| taker.rights));
             }
@@ -117,16 +155,17 @@ impl Vfs {
         let passed = async {
             self.host.sleep(STUCK_AFTER).await;
             self.pass_lock(taker.lock).await;
-            self.vnodes.get(vnode, |known| known.taker.take_if(|it| *it == taker));
+            self.vnodes.get(vnode, |known| known.taker.take_if(|it| it.it == taker));
         };
         select(pin!(seen), select(Box::pin(hurried), Box::pin(passed))).await;
     }
 
     /// `attr` with the size that the kernel has, so that its taker touches no page. It must be imposed at once.
     pub(crate) async fn with_kernels_size(&self, vnode: Vnode, attr: Attr) -> Attr {
+        self.vnodes.with(vnode, |known| known.kind = Some(attr.kind));
         loop {
             self.await_taker(vnode).await;
-            if attr.kind != Kind::File || !self.errands_reach(vnode) {
+            if attr.kind != Kind::File {
                 return attr;
             }
             let _turn = self.settling.take_turn(vnode).await;
@@ -152,7 +191,7 @@ impl Vfs {
             Some(pages) => (Some(self.pause(&pages, || false).await), sized.await),
             None => (None, self.while_size_may_rise((lock == vnode).then_some(vnode), sized).await),
         };
-        if attr.kind == Kind::File && self.errands_reach(vnode) {
+        if attr.kind == Kind::File {
             attr.mtime = self.vnodes.with(vnode, |known| known.mtime).unwrap_or(attr.mtime);
         }
         let attr = self.impose(origin, vnode, lock, attr);
@@ -165,6 +204,7 @@ impl Vfs {
 
     /// Prepares such an answer. Its taker has the lock of the inode `lock`.
     pub(crate) fn impose(&self, origin: Origin, vnode: Vnode, lock: Vnode, attr: Attr) -> AttrReply {
+        self.vnodes.with(vnode, |known| known.kind = Some(attr.kind));
         let (mut attr, sizes) = (self.with_newest_rights(vnode, attr), self.kernel_sizes(vnode));
         let (shrinks, resizes) = (attr.size < *sizes.end(), self.would_resize(vnode, &attr));
         self.errands.give_up_refreshing_below(vnode, u64::MAX);
@@ -179,11 +219,26 @@ impl Vfs {
         self.note_shown(vnode, &attr);
         let (stamp, rights) = (self.host.wall_clock(), rights_of(&attr));
         let changes_rights = self.vnodes.with(vnode, |known| known.rights != Some(rights));
-        let taker = Taker { thread: origin.thread, stamp, lock, shrinks, rights, changes_rights };
+        let taker =
+            Taker { thread: origin.thread, kind: attr.kind, stamp, lock, shrinks, rights, changes_rights };
         let taker = self.errands_reach(vnode).then_some(taker);
         taker.inspect(|it| attr.atime = it.stamp);
+        if let Some(last) = self.recent_takers.add(origin.thread, vnode) {
+            self.vnodes.get(last, |known| {
+                known
+                    .taker
+                    .iter_mut()
+                    .filter(|it| it.it.thread == origin.thread)
+                    .for_each(|it| it.noted = None);
+                known.resizer.iter_mut().filter(|it| it.it == origin.thread).for_each(|it| it.noted = None);
+            });
+        }
+        let note = |note| self.lapses.note_from(Level(8), &note);
+        let taker = taker.map(|it| Heritable { it, noted: note(Note::Taker(vnode, it)) });
+        let resizer = resizes.then_some(origin.thread);
+        let resizer = resizer.map(|it| Heritable { it, noted: note(Note::Resizer(vnode, it)) });
         let is_old = self.vnodes.with(vnode, |known| {
-            known.resizer = resizes.then_some(origin.thread).or(known.resizer);
+            known.resizer = resizer.or(known.resizer.take());
             (known.taker, known.sizes) = (taker, attr.size..=attr.size);
             // Other callers must not go by new rights before this one has taken them in.
             known.rights.take_if(|_| changes_rights);

@@ -13,6 +13,7 @@ use larkfs_fs::{Attr, Kind, Name};
 
 use crate::ids::Vnode;
 use crate::kernel::Kernel;
+use crate::notes::Heritable;
 use crate::takers::Taker;
 
 /// Each takes about 400 bytes.
@@ -74,11 +75,11 @@ pub(crate) struct Known {
     pub mtime: Option<Timestamp>,
     /// [`Attr::rights_version`] when a caller that cannot be seen last had this directory's lock.
     pub rights_when_locked: u64,
-    pub taker: Option<Taker>,
+    pub taker: Option<Heritable<Taker>>,
     /// How many takers have been given other rights than the kernel was known to have.
     pub imposed_rights: u64,
     /// This thread has been given another size, and is not known to have let go of the inode's lock (see `resizers`).
-    pub resizer: Option<u32>,
+    pub resizer: Option<Heritable<u32>>,
     /// The thread of a write that has been answered, and may yet raise the size.
     pub writer: Option<u32>,
     /// Of a FIFO. The kernel opens those without asking, so one that is in use can be deleted.
@@ -277,6 +278,10 @@ impl Vnodes {
     /// The occupant still counts as last given under this name.
     pub fn vacate(&self, place: &Place) -> Option<Vnode> {
         self.occupants.borrow_mut().remove(place)
+    }
+
+    pub fn with_taker(&self, matches: impl Fn(&Taker) -> bool) -> Vec<Vnode> {
+        self.by_use(|known| known.taker.as_ref().is_some_and(|taker| matches(&taker.it)))
     }
 
     /// The directories, or the other vnodes, that were used last.

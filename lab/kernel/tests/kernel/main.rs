@@ -12,6 +12,7 @@ mod names;
 mod order;
 mod quotas;
 mod races;
+mod resizers;
 mod rights;
 mod settling;
 mod steps;
