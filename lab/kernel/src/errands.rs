@@ -272,6 +272,10 @@ impl Kernel for Linux {
         Box::pin(async { Vec::new() })
     }
 
+    fn write_length(&self, origin: Origin) -> Finished<Option<u64>> {
+        ready(self.write_lengths.borrow().get(&origin.thread).copied()).boxed_local()
+    }
+
     fn process_of(&self, thread: u32) -> Option<u32> {
         Some(thread).filter(|it| !self.ended_errands.borrow().contains(it))
     }

@@ -252,6 +252,11 @@ impl File {
         self.write_with(SystemCall::PLAIN_WRITE, true, 0, data.into()).await
     }
 
+    /// The same, by a system call that the node cannot look at.
+    pub async fn append_unseen(&self, data: impl Into<Bytes>) -> Result<()> {
+        self.write_with(SystemCall::UNSEEN, true, 0, data.into()).await
+    }
+
     /// A write with `RWF_APPEND`.
     pub async fn append_once(&self, data: impl Into<Bytes>) -> Result<()> {
         let call = SystemCall::Write { appends: Some(true), parts: 1 };
@@ -261,6 +266,7 @@ impl File {
     async fn write_with(&self, call: SystemCall, append: bool, offset: u64, mut data: Bytes) -> Result<()> {
         let ((thread, inode, fh), sync) = (self.begin_call(call), self.opened.flags.sync);
         let flags = WriteFlags { direct: self.has_direct_io(), append, sync, clears_set_ids: false };
+        thread.linux.write_lengths.borrow_mut().insert(thread.origin.thread, data.len() as u64);
         let locked = inode.lock.exclusive().await;
         let appends = append || matches!(call, SystemCall::Write { appends: Some(true), .. });
         let mut at = if appends { inode.size() } else { offset };

@@ -52,6 +52,7 @@ pub struct Linux {
     pub(crate) claims: RefCell<BTreeMap<u32, [(Vnode, larkfs_fs::Name); 2]>>,
     pub(crate) errands_at_locks: RefCell<Vec<ErrandId>>,
     pub(crate) system_calls: RefCell<BTreeMap<u32, SystemCall>>,
+    pub(crate) write_lengths: RefCell<BTreeMap<u32, u64>>,
     pub(crate) keeper: KeeperState,
     pub(crate) hurried: RefCell<Vec<u32>>,
     pub(crate) hurry_began: Signal,
@@ -96,6 +97,7 @@ impl Linux {
             claims: RefCell::default(),
             errands_at_locks: RefCell::default(),
             system_calls: RefCell::default(),
+            write_lengths: RefCell::default(),
             keeper: KeeperState::default(),
             hurried: RefCell::default(),
             hurry_began: Signal::default(),
@@ -313,6 +315,7 @@ impl Thread {
 impl Drop for Thread {
     fn drop(&mut self) {
         self.linux.system_calls.borrow_mut().remove(&self.origin.thread);
+        self.linux.write_lengths.borrow_mut().remove(&self.origin.thread);
         self.linux.ended_errands.borrow_mut().extend(self.origin.errand.map(|_| self.origin.thread));
     }
 }

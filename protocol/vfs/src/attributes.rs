@@ -84,6 +84,7 @@ impl Vfs {
             && is_current
             && (attr.kind != Kind::Directory || attr.nlink > 0 && !self.sent_back.is_expected_in(vnode))
             && self.is_ready(vnode, &attr)
+            && !self.may_hide_write(vnode)
             && self.client.is_exact(&attr);
         let attr = self.with_room_for_stores(vnode, attr);
         Ok(AttrReply { attr, timeout: if may_keep { self.gates.open(vnode) } else { Duration::ZERO } })

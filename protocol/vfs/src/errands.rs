@@ -71,6 +71,13 @@ impl Errands {
         Some(self.running.borrow().get(&origin.errand?).cloned().unwrap_or(Errand::Other))
     }
 
+    /// For a refresh that has not begun, unless it has been given up.
+    pub fn amend_refresh(&self, errand: ErrandId, attr: &Attr) {
+        if let Some(Errand::Refresh(_, old)) = self.running.borrow_mut().get_mut(&errand) {
+            **old = *attr;
+        }
+    }
+
     /// Gives up those that would give the vnode less than this size.
     pub fn give_up_refreshing_below(&self, vnode: Vnode, size: u64) {
         let is_outdated =

@@ -76,6 +76,10 @@ impl Handles {
         self.open.borrow().get(&fh).map(|(open, _)| open.vnode)
     }
 
+    pub fn flags(&self, fh: Fh) -> Option<OpenFlags> {
+        self.open.borrow().get(&fh).map(|(open, _)| open.flags)
+    }
+
     pub fn has_reader(&self, vnode: Vnode) -> bool {
         self.has_any(vnode, |flags| flags.access == AccessMode::ReadOnly)
     }

@@ -10,6 +10,7 @@ mod loads;
 mod long_waits;
 mod names;
 mod order;
+mod overtaken;
 mod quotas;
 mod races;
 mod resizers;

@@ -4,10 +4,11 @@ use std::cell::{Cell, RefCell};
 use std::rc::Rc;
 use std::time::Duration;
 
+use larkfs_base::Timestamp;
 use larkfs_kernel::{File, NodeState, Stop};
-use larkfs_vfs::{AccessMode, Kernel, OpenFlags, Vnode};
+use larkfs_vfs::{AccessMode, AttrChange, Kernel, OpenFlags, Time, Vnode};
 
-use crate::cluster::{flags, for_each_seed_with};
+use crate::cluster::{flags, for_each_seed_with, mode};
 use crate::steps::{PAGE, Running, Scene, at_each_step, start, start_as};
 
 const MOMENT: Duration = Duration::from_millis(50);
@@ -156,6 +157,45 @@ fn stand_still_through_a_lapse(&Scene { world, here, .. }: &Scene, _stop: Stop) 
 #[test]
 fn a_write_that_stands_still_through_a_lapse_is_still_read() {
     watch_a_cached_write(&[Look::Read], stand_still_through_a_lapse)
+}
+
+/// Linux drops the pages by itself when it takes a new modification time in beside new rights.
+#[test]
+fn a_write_that_stands_still_is_read_beside_another_machines_change_of_mode_and_time() {
+    watch_a_cached_write(&[Look::Read], |scene @ &Scene { world, there, path, .. }, stop| {
+        let change = AttrChange { mtime: Some(Time::At(Timestamp::default())), ..mode(0o600) };
+        let changed = start_as(there, 0, async move |it| it.set_attr(path, change).await.unwrap());
+        world.run_for(Duration::from_secs(1));
+        drop(stop);
+        scene.finish(changed)
+    })
+}
+
+#[test]
+fn and_beside_a_mapping_of_a_direct_handle() {
+    for opens_early in [false, true] {
+        at_each_step(|scene @ &Scene { world, here, there, path, .. }| {
+            there.save(path, [1; 3 * PAGE]);
+            let writer = scene.open(flags(AccessMode::ReadWrite));
+            let early = opens_early.then(|| scene.open(Look::Direct.flags()));
+            let watch = Watch::begin(scene, &[Look::Read]);
+            world.run_for(MOMENT);
+            let (stop, written) =
+                scene.stop(async move |_| writer.write(0, vec![2; PAGE]).await.map(|()| writer));
+            world.run_for(MOMENT);
+            let mapped = start_as(here, 0, async move |it| {
+                let file = match early {
+                    Some(file) => file,
+                    None => it.open(path, Look::Direct.flags()).await.unwrap(),
+                };
+                file.load(2 * PAGE as u64, 1).await.unwrap();
+            });
+            world.run_for(MOMENT);
+            drop(stop);
+            let _writer = (scene.finish(written).unwrap(), scene.finish(mapped));
+            watch.end(scene);
+        });
+    }
 }
 
 /// A fault passes no gate. Its fill cannot wait for the inode's lock, whose holder may be waiting for that page.

@@ -20,6 +20,7 @@ use larkfs_fs::{Allocate, Attr, Handle, Place, Revocation, Seek, WriteMode};
 use larkfs_host::Signal;
 
 use crate::error::{Error, Result};
+use crate::ids::Vnode;
 use crate::kernel::SystemCall;
 use crate::notes::{Note, Noted};
 use crate::pages::{FilePages, STUCK_AFTER};
@@ -136,15 +137,23 @@ impl Vfs {
         if ways.len() == 1 { SystemCall::Write { parts: 1, appends: ways.pop_first() } } else { call }
     }
 
-    /// For an append that lands behind another machine's save, and so past the size that its call is about to set. A further
-    /// piece must not be kept waiting, so then the next save waits instead.
+    /// For an append that lands behind another machine's save, and so past the size that its call is about to set. If a cached
+    /// piece may follow, the size cannot rise yet, and the next save waits instead. In a lapse the bar holds copies.
     pub(super) async fn reach_own_append(&self, pages: &Rc<FilePages>, may_go_on: bool) {
-        if !may_go_on {
-            self.raise_in_safe_hands(pages, u64::MAX).await;
+        let raised = pin!(self.raise_in_safe_hands(pages, u64::MAX));
+        match may_go_on {
+            true => drop(select(raised, pin!(self.until_lapse())).await),
+            false => raised.await,
         }
         let (vfs, vnode) = (self.shared(), pages.vnode());
         let reached = self.detach(async move { vfs.settle_unasked(vnode).await });
         pages.writing.append_reached.set(Some(reached.boxed_local().shared()));
+    }
+
+    /// Whether a cached append's piece that ends here is its last. The kernel keeps the size at which the call began.
+    pub(super) async fn is_end_of_append(&self, origin: Origin, vnode: Vnode, end: u64) -> bool {
+        let (len, copy) = futures::join!(self.kernel.write_length(origin), self.kernel.peek(vnode));
+        len.zip(copy).is_some_and(|(len, copy)| copy.size.checked_add(len) == Some(end))
     }
 
     pub(super) async fn await_reach_of_appends(&self, pages: &FilePages) {

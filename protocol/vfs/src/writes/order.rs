@@ -4,6 +4,9 @@
 //! meanwhile, the client's bytes are older than what readers have seen. So the write is **laid over** each fill until it is
 //! answered. A fill cannot wait for it instead, since the write may be waiting for whoever needs that fill's page.
 //!
+//! Its request may not even have been sent. So after any drop that took no pause, and while one can come, `read` waits at the
+//! gate until some request has the inode's lock.
+//!
 //! A direct write is the reverse: the client has it while the pages do not. So they go first, and it is then laid over fills too.
 
 use std::cell::{Cell, RefCell};
@@ -17,7 +20,7 @@ use larkfs_host::Signal;
 
 use crate::ids::Vnode;
 use crate::pages::{FilePages, overlap};
-use crate::types::Origin;
+use crate::types::{AccessMode, OpenFlags, Origin};
 use crate::vfs::Vfs;
 
 #[derive(Default)]
@@ -26,6 +29,8 @@ pub(crate) struct Order {
     write: RefCell<Option<(Range<u64>, Option<Bytes>)>>,
     /// The count of lapses when every write that was in the pages had last arrived.
     complete_at_lapse: Cell<Option<u64>>,
+    /// How often that has been so.
+    completions: Cell<u64>,
     changed: Signal,
 }
 
@@ -72,9 +77,22 @@ impl Order {
 
     /// No call is between its pages and its request, as when some request has the inode's lock.
     pub fn note_complete(&self, lapses: u64) {
-        if self.complete_at_lapse.replace(Some(lapses)) != Some(lapses) {
-            self.changed.notify();
+        self.complete_at_lapse.set(Some(lapses));
+        self.completions.update(|count| count + 1);
+        self.changed.notify();
+    }
+}
+
+impl FilePages {
+    /// Pages may have been dropped until now.
+    pub(crate) fn note_drop(&self) {
+        if !self.is_lock_in_hand() {
+            self.writing.order.complete_at_lapse.take();
         }
+    }
+
+    fn is_lock_in_hand(&self) -> bool {
+        self.is_changing() || self.writing.pauses.lock.is_still()
     }
 }
 
@@ -100,18 +118,35 @@ impl Vfs {
         }
     }
 
-    /// For a `read` at its gate. The keeper may have dropped the pages of a write whose request has yet to be sent. Returns
-    /// whether that was possible.
+    /// Whether the pages of a write whose request has yet to be sent may have been dropped, or may be at any moment.
+    pub(crate) fn may_hide_write(&self, vnode: Vnode) -> bool {
+        self.pages.of(vnode).is_some_and(|pages| {
+            self.may_have_cached_writer(&pages)
+                && (pages.writing.order.complete_at_lapse.get() != Some(self.lapses.count())
+                    || pages.has_dropper()
+                    || self.handles.has_any(vnode, |flags| self.drops_when_mapped(flags)))
+        })
+    }
+
+    pub(crate) fn drops_when_mapped(&self, flags: OpenFlags) -> bool {
+        flags.access == AccessMode::ReadWrite && flags.is_direct(self.kernel.abilities())
+    }
+
+    /// For a `read` at its gate. Returns whether it may have waited.
     pub(crate) async fn await_swept_write(&self, origin: Origin, vnode: Vnode) -> bool {
-        let Some(pages) = self.pages.of(vnode) else { return false };
-        let order = &pages.writing.order;
-        let is_complete = || order.complete_at_lapse.get() == Some(self.lapses.count());
-        if is_complete() || !self.may_have_cached_writer(&pages) {
-            return false;
-        }
+        let Some(pages) = self.pages.of(vnode).filter(|_| self.may_hide_write(vnode)) else { return false };
         if !self.kernel.system_call(origin).await.may_be_seek() {
-            select(self.pass_lock(vnode), pin!(order.changed.wait_until(is_complete))).await;
+            self.await_unsent_write(&pages).await;
         }
         true
+    }
+
+    /// Ends once the request of each write that is in the pages now has arrived. The caller must not have the inode's lock.
+    pub(crate) async fn await_unsent_write(&self, pages: &FilePages) {
+        let (order, before) = (&pages.writing.order, pages.writing.order.completions.get());
+        if !pages.is_lock_in_hand() {
+            let has_arrived = order.changed.wait_until(|| order.completions.get() != before);
+            select(self.pass_lock(pages.vnode()), pin!(has_arrived)).await;
+        }
     }
 }
