@@ -42,3 +42,16 @@ A direct write over pages that may be cached has them dropped twice. A direct re
 |---|---|
 | `one_read_of_up_to_1020_kib_sees_one_version` | `a_direct_read_shows_no_write_without_an_earlier_one` has the same buffer and writes, with `O_DIRECT`, for both kinds of writer, and on both machines. |
 | `known/long_read.py`, for one `read` of 2 MiB | `once_a_write_has_been_seen_no_later_read_lacks_it_or_an_earlier_one` has the same two places, 2 MiB apart, and holds each later read to what any earlier one has shown. |
+
+## Drops that the node knows of (N213)
+The gate had waited only after a lapse. Two forced tests in `order.rs` showed `read` giving new, old and new bytes: beside another machine's change of mode and time, and beside the mapping of a direct handle.
+
+- **One rule for every drop.** The gate stays shut, and each `read` waits until some request has the inode's lock, while a drop is under way or can come unasked, and after one that ended with the lock in unknown hands.
+  By reading, a `stat` could open the gate after a lapse before any `read` had waited. It no longer does.
+- **A `read` can be past the gate already,** so the two drops that can be avoided are. New rights come with the kernel's own `mtime` if the file has a cached writer, and the open of a direct handle that can be mapped waits for the write that is in the pages.
+
+What is left is the limit above. `fuse_cache_read_iter` asks once, before `filemap_read`, so a `read` that has passed the gate is as a fault is. The drop must then be one that cannot wait for the lock: a lapse's, or one that ends a circle.
+A caller that cannot be seen is still let by, since it may be an `lseek` that has the lock.
+
+**Cost (reasoned).** While one machine has a file open both with `O_RDWR` and with `O_RDWR` and `O_APPEND`, each cached `read` there takes a request and an errand.
+**Not forced:** a cut that does without its pause. A test of another machine's truncation passed without the cure, since the write went first, and was not kept.

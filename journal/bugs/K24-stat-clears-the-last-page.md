@@ -33,3 +33,6 @@ Reasoned, not measured. One errand for the first look at a file whose size anoth
 
 ## The second fix
 Only a truncation's answer now has another size than the kernel's, and no size changes until an answer is seen to have been taken in ([inode-lock.md](../inode-lock.md)). That needs no lock, so `an_overtaken_creation_clears_no_later_bytes` passes. A restart and a node without privilege are left.
+
+## The third fix
+Both are ended by [resizers-that-outlast-a-node.md](../resizers-that-outlast-a-node.md).

@@ -33,3 +33,23 @@ A notice can count an append twice while its commit is unanswered. A fill or an 
 ## Its test hung on the mount that stayed
 The node's own `fchownat`, which shows the kernel a new time, still counted as a possible resizer after it had ended. So the next size waited for the inode's lock, which the test's stalled append had, and the other machine's save waited for that size.
 An errand that has ended now resizes nothing (`until_taken` in `vfs/settling.rs`). `a_stalled_direct_append_holds_up_no_other_machines` in `lab/kernel` fails without that.
+
+## Appends that may go on
+The size was raised in the background whenever a further piece might follow. `lab/kernel/tests/kernel/overtaken.rs` sends the append's last byte just after it has returned, and three of its tests failed.
+
+| The append | Cure |
+|---|---|
+| Direct, and long or unseen | The size rises before each piece is answered. A direct piece leaves no strays, and the next is known by where it aims. A lapse ends that wait, since the bar then holds copies. |
+| Cached, and it ends with a page | The call's length is read from `/proc`. The kernel keeps its old size until the call ends, so a piece is the last if it ends at their sum. |
+
+**Wrong guess:** that a copy of the whole file would show it. Its first fill settles the size, so those tests passed without the cure. Only a copy that begins past the kernel's size asks nothing.
+
+**What is left is a limit.** It is a cached append that ends with a page, and whose length no register or argument shows. In `fuse_perform_write` of Linux 6.12, `fuse_fill_write_pages` ends a piece at the first page that is not up to date, or after `max_pages`, and
+`fuse_write_args_fill` sends only that piece's place and length. After the last answer come only `fuse_write_update_attr` and the unlock, so nothing can hold the caller. `filemap_splice_read` and `generic_copy_file_checks` then go by `i_size`.
+
+| What the node could do with such a piece | Harm |
+|---|---|
+| Raise the size | If a piece follows, Linux copies it into the pages at the old end, unasked, where every reader takes it for the other machine's bytes. |
+| Set the bar | It holds every copy on the machine, gives `EPERM` to the first `copy_file_range`, and has fills of the last page refused, all with no fault. |
+| Refuse it with `EAGAIN` | A log with `O_APPEND` would lose a line with no fault, since few programs repeat a write to a file. |
+| **Raise it once the lock has passed** | Kept. A copy in that moment is a true prefix. |

@@ -142,7 +142,7 @@ impl Vfs {
     pub(super) async fn reach_own_append(&self, pages: &Rc<FilePages>, may_go_on: bool) {
         let raised = pin!(self.raise_in_safe_hands(pages, u64::MAX));
         match may_go_on {
-            true => drop(select(raised, pin!(self.until_lapse())).await),
+            true => _ = select(raised, pin!(self.until_lapse())).await,
             false => raised.await,
         }
         let (vfs, vnode) = (self.shared(), pages.vnode());
