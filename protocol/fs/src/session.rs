@@ -38,6 +38,7 @@ mod size_notices;
 mod sweep;
 mod token_map;
 mod tokens;
+mod unseen_heirs;
 mod uses;
 
 use std::cell::{Cell, OnceCell, RefCell};

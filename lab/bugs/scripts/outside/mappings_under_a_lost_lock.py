@@ -1,6 +1,7 @@
-"""An `flock` is lost, and its next holder changes a file. A stranger on the first machine then reads that file.
+"""An `flock` is lost, and its next holder changes a file.
 
-With `opens_afterwards`, the holder then opens and maps it. With `shares_pages`, it had done so before.
+With `opens_afterwards`, a stranger beside the holder reads that file, and the holder then opens and maps it.
+With `shares_pages`, it had done so before.
 With `keeps_it_by_a_mapping`, an orphan keeps the lock only by an untouched mapping, and makes a directory.
 Exits 1 if the holder sees the new bytes, or changes anything.
 """
@@ -15,14 +16,13 @@ import signal
 from programs import Program, contents, in_child, libc, main, save
 
 
-def lose_lock(cluster, here, there):
+def lose_lock(cluster, there):
     cluster.signal(0, signal.SIGSTOP)
     with open(there) as file:
         fcntl.flock(file, fcntl.LOCK_EX)
         with open(f"{there}.data", "r+b") as data:
             data.write(b"new")
     cluster.signal(0, signal.SIGCONT)
-    assert contents(f"{here}.data") == b"new"
 
 
 def look_through_a_mapping(cluster, here, there, is_mapped_before):
@@ -40,7 +40,8 @@ def look_through_a_mapping(cluster, here, there, is_mapped_before):
     save(here, b"o"), save(f"{here}.data", b"old")
     holder = Program(lock, look)
     with open(f"{here}.data"):
-        lose_lock(cluster, here, there)
+        lose_lock(cluster, there)
+        assert contents(f"{here}.data") == b"new"
         holder.go()
         seen = holder.answer()
     return seen == "b'new'", f"the holder was shown {seen}"
@@ -73,7 +74,7 @@ def keeps_it_by_a_mapping(cluster, a, b, c):
     save(a, b"o"), save(f"{a}.data", b"old")
     (orders, order), (reports, report) = os.pipe(), os.pipe()
     os.waitpid(in_child(lambda: (map_by_hand(a, lambda it: fcntl.flock(it, fcntl.LOCK_EX)), in_child(make))), 0)
-    lose_lock(cluster, a, b)
+    lose_lock(cluster, b)
     os.write(order, b"."), os.read(reports, 1)
     return (has_made := os.path.exists(f"{b}.heirs")), f"the orphan has made a directory: {has_made}"
 
