@@ -1835,3 +1835,8 @@ Still looser, and not mended: the users of `lab/check` and `storm.py`; the excus
 |---|---|---|
 | `two_futures_of_one_shard_share_no_inode_number_whatever_is_drawn`, an expected failure | Replaced by `nothing_of_one_future_of_a_shard_means_an_inode_of_another_whatever_is_drawn` and `generations.rs`. With the same draws the numbers still coincide, and no name may lead to the other future's inode. | As strict, for what users are promised. The numbers were only a means. |
 | `a_cold_start_takes_no_garbage_for_live_data` | With another history, the cleaner took too much garbage in seed 19, before any fault, and the test's own precondition failed. It now takes the first four seeds that meet that precondition. No other check has changed. | Accepted in part. The four seeds were picked since they showed a double count, and nobody has shown that today's do. |
+
+## An open beside a lost lock (N373)
+| Test | Change | Verdict |
+|---|---|---|
+| `excuses` in `lab/check` | Since N212's fix, a lost lock's holder cannot open a changed file for reading. The workers that take locks are one process, so two drills of two had `EIO` from such an open. Those two opens are now excused just as the calls under the lock are: on the victim, until shortly after its fault. | **Looser** by two calls, as the manual's new rule demands. Its author had judged the other changes; the author of that rule agreed to it. |

@@ -243,10 +243,13 @@ fn is_an_answer(call: &Call, fault: &Fault) -> bool {
 }
 
 fn excuses(outage: &Outage, event: &Event, fault: &Fault) -> bool {
-    let is_under_lock = matches!(
-        event.call,
-        Call::Swap { .. } | Call::Peek { .. } | Call::Grip { .. } | Call::Confirm { .. }
-    );
+    let is_under_lock = match &event.call {
+        // The workers that take locks are one process, so another of them may hold a lost one.
+        Call::Step(what) => what == "open a counter" || what == "open for ranges",
+        call => {
+            matches!(call, Call::Swap { .. } | Call::Peek { .. } | Call::Grip { .. } | Call::Confirm { .. })
+        }
+    };
     let may_be_deleted = match &event.call {
         Call::Step(what) => what == "read an open scene",
         Call::Edit { .. } | Call::Look { .. } => true,
