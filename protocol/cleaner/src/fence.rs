@@ -55,7 +55,9 @@ impl Cleaner {
         let summary = manager.applied(|state| state.loss_summary()).await;
         let mut fates = self.clone().fates(manager.clone(), segments.clone()).await?;
         let not_live = segments.iter().zip(&fates).filter(|&(_, &fate)| fate != Fate::Live);
-        let origins = self.origins_of_losses(&manager, &not_live.map(|(&id, _)| id).collect()).await;
+        let not_live = Vec::from_iter(not_live.map(|(&id, _)| id));
+        let origins = self.origins_of_losses(&manager, &not_live.iter().copied().collect()).await;
+        let pinned = manager.pinned_among(&not_live).await;
         for (id, fate) in segments.iter().zip(&mut fates).filter(|(id, _)| {
             !larkfs_base::planted("restored-bytes-are-swept") || id.writer.epoch > started_at
         }) {
@@ -64,6 +66,8 @@ impl Cleaner {
                 *fate = Fate::Open;
             } else if is_old && summary.lost + summary.unavailable > 0 || origins.contains(id) {
                 *fate = Fate::Live;
+            } else if pinned.contains(id) {
+                *fate = Fate::Open;
             }
         }
         Ok(fates)

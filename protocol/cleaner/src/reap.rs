@@ -72,7 +72,7 @@ impl Cleaner {
             }
         };
         let finishing = started.map(Ok).try_for_each_concurrent(None, async |dead: Vec<Segment>| {
-            // A holder or writer that has just died keeps some on the list.
+            // A holder or writer that has just died keeps some on the list, and so does a pin.
             if !self.delete_and_forget(&manager, &dead).await? {
                 host.sleep(RETRY_PAUSE).await;
             }
@@ -91,6 +91,7 @@ impl Cleaner {
         let fencing = self.fences_past(manager.shard(), unfenced.iter().copied());
         let is_moved = |state: State<'_>| Vec::from_iter(ids().filter(|&id| state.is_moved_from(id)));
         let mut undeleted = self.kept_for_a_restore(manager, &manager.applied(is_moved).await).await;
+        undeleted.extend(manager.pinned_among(&Vec::from_iter(ids())).await);
         let doomed = Vec::from_iter(dead.iter().copied().filter(|it| !undeleted.contains(&it.id)));
         let (failed, fences) = join(self.delete_everywhere(&doomed), fencing).await;
         undeleted.extend(failed);

@@ -12,6 +12,7 @@
 //! | `invalidations` | Tracking what the kernel has been told to drop, until it has done so. |
 //! | `size_notices` | Telling the kernel that an open file has grown. |
 //! | `openers` | Making sure that a manager knows of an open file before it deletes the file. |
+//! | `pins` | Keeping the segments of a file's earlier version. |
 //! | `lock_users` | Telling which changes rely on which locks. |
 //! | `file_tokens` | Getting the token for an open file's pages, and giving up that and its writer's. |
 //! | `fence` | Dropping a file's unsaved writes, and failing its handles. |
@@ -32,6 +33,7 @@ mod lock_users;
 mod move_turns;
 mod older_askers;
 mod openers;
+mod pins;
 mod recall;
 mod reclaim;
 mod size_notices;
@@ -58,6 +60,7 @@ pub(crate) use self::calls::{Order, Waiter, inode_in};
 use self::invalidations::PendingInvalidations;
 pub(crate) use self::lineages::Look;
 pub use self::move_turns::MoveTurn;
+pub(crate) use self::pins::Pin;
 pub use self::sweep::MOVES_ANNOUNCED_FOR;
 pub(crate) use self::tokens::Page;
 use self::tokens::Tokens;
@@ -92,6 +95,7 @@ struct State {
     tokens: RefCell<Tokens>,
     invalidations: PendingInvalidations,
     recalls_in_hand: RefCell<BTreeMap<(ShardId, Serial), RecallAnswer>>,
+    pins: pins::Pins,
     sweeping: Cell<bool>,
     /// Whether a task is cutting the token table down to its bound.
     evicting: Cell<bool>,
@@ -124,6 +128,7 @@ impl Session {
             tokens: RefCell::default(),
             invalidations: PendingInvalidations::new(view.host()),
             recalls_in_hand: RefCell::default(),
+            pins: pins::Pins::default(),
             sweeping: Cell::new(false),
             evicting: Cell::new(false),
             unsure_files: RefCell::default(),
@@ -143,6 +148,8 @@ impl Session {
         view.rpc().serve(move |_, ListShown(shard)| {
             std::future::ready(viewer.with_shard(shard, |state| state.shown.clone()))
         });
+        let pinner = session.clone();
+        view.rpc().serve(move |_, which| std::future::ready(pinner.0.pins.answer(which)));
         session.serve_older_askers();
         view.host().spawn(session.clone().watch_lease());
         session

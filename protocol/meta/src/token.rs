@@ -66,6 +66,8 @@ pub enum Token {
     Unsaved(Ino),
     /// What is left of a [`Token::Inode`] in the answer to its recall, or beside its surrender. It is never granted, and needs level 7.
     Spent(Ino, LastUse),
+    /// What [`Query::Pin`](crate::Query::Pin) has said, in the answer to a roll call. It needs level 8.
+    Pin(Ino),
 }
 
 /// When a node last used a file, by its own clock. A save's times depend on that.
@@ -86,7 +88,7 @@ impl Token {
             | Token::Times(ino) => ino,
             Token::Pages(ino) | Token::Size(ino) | Token::Owner(ino) | Token::Location(ino) => ino,
             Token::Map(ino) | Token::Append(ino) | Token::Write(ino) => ino,
-            Token::Gate(ino) | Token::Unsaved(ino) | Token::Spent(ino, _) => ino,
+            Token::Gate(ino) | Token::Unsaved(ino) | Token::Spent(ino, _) | Token::Pin(ino) => ino,
         }
     }
 

@@ -11,6 +11,7 @@ mod long_waits;
 mod names;
 mod order;
 mod overtaken;
+mod partings;
 mod quotas;
 mod races;
 mod resizers;

@@ -3,32 +3,60 @@
 //! They are filled only under a token, and dropped when it is let go. Pages have no timeout, so
 //! dropping them when the lease lapses is left to the mount, which can do it for a stopped node too.
 
+use std::cell::Cell;
 use std::ops::Range;
+use std::rc::Rc;
 
-use larkfs_base::{Ino, Rope};
+use larkfs_base::{Backoff, Ino, Rope};
 use larkfs_cache::Location;
 
-use super::{Destination, Fetching, Plan, Reader, Versions};
+use super::{
+    Destination, FAILURES_BEFORE_VERIFYING, Fetching, Plan, RETRY_PAUSE_MAX, RETRY_PAUSE_MIN, Reader,
+    Versions,
+};
+use crate::session::Pin;
 use crate::{Error, Handle, Result};
 
-/// A file as it once was. It can be read until the cleaner removes its segments.
-pub struct PinnedPages(Reader, Plan);
+/// A file as it once was. Its segments are kept for it, unless the node's lease ends.
+pub struct PinnedPages {
+    reader: Reader,
+    plan: Plan,
+    pin: Cell<Option<Rc<Pin>>>,
+}
 
 impl PinnedPages {
     /// `offset` is the start of a page.
     pub async fn read(&self, offset: u64, len: usize) -> Result<Rope> {
-        let (reader, plan) = (&self.0, self.1.narrowed(offset..offset + len as u64));
-        plan.fetch(reader.session.host(), &reader.cache, Location::Trusted).await.or(Err(Error::DataLost))
+        let (Reader { session, cache, .. }, mut failures) = (&self.reader, 0);
+        let mut backoff = Backoff::eager(RETRY_PAUSE_MIN, RETRY_PAUSE_MAX);
+        loop {
+            let plan = self.plan.narrowed(offset..offset + len as u64);
+            let (_, span) = match plan.fetch(session.host(), cache, Location::Trusted).await {
+                Ok(bytes) => return Ok(bytes),
+                Err(failure) => failure,
+            };
+            session.wait_for_lease().await;
+            failures += 1;
+            if failures % FAILURES_BEFORE_VERIFYING == 0 && self.reader.is_nowhere(span.segment).await {
+                return Err(Error::DataLost);
+            }
+            session.host().sleep(backoff.next_pause()).await;
+        }
+    }
+
+    /// Those of its segments that no file needs may then be deleted.
+    pub fn let_go(&self) {
+        self.pin.take();
     }
 }
 
 impl Reader {
     pub async fn pin_pages(&self, ino: Ino, range: Range<u64>) -> Result<PinnedPages> {
         let open = self.files.count_open(ino);
-        Ok(PinnedPages(
-            self.clone(),
-            self.plan(&open.file, range, Versions::One, Fetching::Afterwards).await?,
-        ))
+        let pin = self.session.pin(ino).await;
+        let plan = self.plan(&open.file, range, Versions::One, Fetching::Afterwards).await?;
+        pin.iter().for_each(|pin| pin.narrow_to(plan.spans().iter().map(|span| span.segment.id)));
+        Ok(PinnedPages { reader: self.clone(), plan, pin: pin.into() })
     }
 
     pub async fn fill_pages(&self, handle: Handle, offset: u64, len: usize) -> Result<Rope> {

@@ -160,6 +160,7 @@ impl Session {
         if tokens.is_empty() {
             let is_closed = |token: &&Token| self.0.files.file(token.ino()).is_none();
             kept.extend(self.0.tokens.borrow().maps_in(shard).filter(is_closed).cloned());
+            kept.extend(self.0.pins.tokens(shard));
         }
         for file in inos.into_iter().filter_map(|ino| self.0.files.file(ino)) {
             kept.extend(file.tenure.token().filter(|_| tokens.is_empty()).map(|mode| mode.token(file.ino)));

@@ -22,6 +22,7 @@ mod other_writers;
 mod overtaken;
 mod owed_drops;
 mod peak;
+mod pins;
 mod random;
 mod reads;
 mod renames;

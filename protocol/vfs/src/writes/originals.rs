@@ -24,11 +24,14 @@ pub(crate) struct Originals {
 }
 
 impl Originals {
-    pub(super) async fn pin(&self, client: &Client, ino: Ino) {
+    /// Returns what to call once the pages have gone.
+    pub(super) async fn pin(&self, client: &Client, ino: Ino) -> impl FnOnce() + use<> {
         let _turn = self.turn.take().await;
         if self.pinned.borrow().is_none() {
             self.pinned.replace(Some(client.pin_pages(ino, 0..u64::MAX).await.map(Rc::new)));
         }
+        let pinned = self.pinned.borrow().iter().flatten().next().map(Rc::downgrade).unwrap_or_default();
+        move || pinned.upgrade().iter().for_each(|it| it.let_go())
     }
 
     pub(super) fn are_pinned(&self) -> bool {

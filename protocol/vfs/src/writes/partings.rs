@@ -9,6 +9,7 @@ use std::ops::Range;
 use std::pin::pin;
 use std::rc::Rc;
 
+use futures::FutureExt;
 use futures::future::{join_all, select};
 
 use crate::ids::Vnode;
@@ -28,7 +29,7 @@ impl Vfs {
         if writing.originals.are_pinned() {
             return;
         }
-        let swept = pin!(self.detach(self.sweep_with_stores(&pages, WHOLE_FILE)));
+        let swept = self.detach(self.sweep_with_stores(&pages, WHOLE_FILE)).shared();
         let has_gone_round = async {
             while !writing.stores.are_held_back() {
                 let answered = writing.stores.answered();
@@ -42,9 +43,10 @@ impl Vfs {
             self.hide(pages.vnode(), writing.stores.unanswered()).await;
             // The other machine's change may be a truncation, which clears the rest of the last page.
             writing.copies.forget(&WHOLE_FILE);
-            writing.originals.pin(&self.client, pages.vnode().ino()).await
+            let let_go = writing.originals.pin(&self.client, pages.vnode().ino()).await;
+            self.host.spawn(swept.clone().map(|()| let_go()));
         };
-        select(swept, pin!(has_gone_round)).await;
+        select(swept.clone(), pin!(has_gone_round)).await;
     }
 
     /// Nothing says which pages are waiting behind a truncation, so a drop that sticks is halved until only those are left.
