@@ -21,6 +21,7 @@ mod other_bytes;
 mod other_writers;
 mod overtaken;
 mod owed_drops;
+mod passing_readers;
 mod peak;
 mod pins;
 mod random;
