@@ -1840,3 +1840,12 @@ Still looser, and not mended: the users of `lab/check` and `storm.py`; the excus
 | Test | Change | Verdict |
 |---|---|---|
 | `excuses` in `lab/check` | Since N212's fix, a lost lock's holder cannot open a changed file for reading. The workers that take locks are one process, so two drills of two had `EIO` from such an open. Those two opens are now excused just as the calls under the lock are: on the victim, until shortly after its fault. | **Looser** by two calls, as the manual's new rule demands. Its author had judged the other changes; the author of that rule agreed to it. |
+
+## The model's errands at the end of a test
+`lab/kernel` panicked if anybody polled an errand whose task had gone. That also happened while a finished test's world was dropped (seed 202 of `machines_that_resize_one_file_with_no_lock_fail_no_call`).
+It now panics only for an errand that was killed with its node, which is what the check is for. Verdict: unjudged.
+
+## A real `.snapshot`
+| Test | Change | Verdict |
+|---|---|---|
+| `forged_snapshot_is_found_afterwards.py` | It followed a step by hand, which is gone. The history must now show with no step, for a directory and a link, and what was stored must be within reach. | Unjudged |

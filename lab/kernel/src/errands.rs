@@ -1,6 +1,6 @@
 //! The node's notices, and the system calls that it makes on its own mount.
 
-use std::future::ready;
+use std::future::{pending, ready};
 use std::ops::Range;
 use std::rc::Rc;
 use std::time::Duration;
@@ -42,13 +42,17 @@ impl Linux {
             thread.linux.host.sleep(WAKING_TIME).await;
             thread.may_be_preempted().await;
             if thread.is_killed() {
-                return;
+                return drop(sender.send(None));
             }
             let outcome = call(&thread).await;
             thread.may_be_preempted().await;
-            drop(sender.send(outcome));
+            drop(sender.send(Some(outcome)));
         });
-        result.map(|outcome| outcome.expect("nobody waits for a dead node's errand")).boxed_local()
+        Box::pin(async {
+            // The whole machine is being taken down.
+            let Ok(outcome) = result.await else { return pending().await };
+            outcome.expect("nobody waits for a dead node's errand")
+        })
     }
 
     /// As [`Linux::run`], after `open_by_handle_at`.
