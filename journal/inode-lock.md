@@ -80,6 +80,11 @@ The first guess was that the second was all of it. The trace of that build showe
 Only that real case guards these cures. A forced test was tried on the client alone, with a mock kernel: one node has 12 MiB of stores, a second refills and stores whenever its pages go, and a third writes a byte.
 With both cures that save had not ended after 20 s, while the second node made 45 commits a second and the first none. It has not been traced, nor run on the code before, so it may be a further livelock or a flaw of the mock.
 
+### Passing readers lost a store (N313)
+With other timing, `stores_outlast_truncations_on_every_machine` read an old count back, with no error. Readers that pass a writer ignored every request of that machine's, and not just the one that had the turn.
+So a reader got pages while that machine's parting commit was waiting for a third's gate. The commit landed behind those pages, and their old byte later passed for a store, and undid it.
+Now only the turn itself is passed (`manager/write_tokens.rs`). The first guess was the [pin](pins.md), which had just been changed.
+
 ## Not taken
 | Option | Why not |
 |---|---|
