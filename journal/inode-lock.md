@@ -77,8 +77,10 @@ Each suspect was switched off by itself in one build, on a crowded host. The cas
 
 The first guess was that the second was all of it. The trace of that build showed 266 commits that succeeded, and two that were refused.
 
-Only that real case guards these cures. A forced test was tried on the client alone, with a mock kernel: one node has 12 MiB of stores, a second refills and stores whenever its pages go, and a third writes a byte.
-With both cures that save had not ended after 20 s, while the second node made 45 commits a second and the first none. It has not been traced, nor run on the code before, so it may be a further livelock or a flaw of the mock.
+### A third way to starve (N312)
+A forced test with a mock kernel still starved with both cures (`protocol/fs/tests/fs/passing_readers.rs`). It was no flaw of the mock. By its trace the writer got its token every 22 ms, and never used it.
+Its request recalled the storer, whose parting commit had the writer drop its own pages. No write is accepted during a drop. That took 20 ms, and the storer's next fill took the token back after 5.
+A token's least tenure now counts from the end of such a drop. That wait has a limit of 250 ms, after which the writer asks again, and by then has no pages.
 
 ### Passing readers lost a store (N313)
 With other timing, `stores_outlast_truncations_on_every_machine` read an old count back, with no error. Readers that pass a writer ignored every request of that machine's, and not just the one that had the turn.
@@ -124,6 +126,17 @@ Two more ways to a wrong record of the kernel's rights were found by reading, an
 ## Two synchronous writes at the end waited for each other
 `async_appends_race.py ring_write` hung once. On eight cores with sixteen copies and full logs, 48 runs of 48 hung.
 Each write's save waited for the other kernel's size to rise, and a write that grows its file forbids that until it is answered.
-A direct append was exempt from that rule, but only by its flags. Now any direct write that lands at the end is.
+A direct append was exempt from that rule, but only by its flags. The first cure exempted any direct write that lands at the end.
+
+That was too narrow (N311). A forced test has two synchronous writes at the end, across it and past it, through both kinds of handle and on both kernels (`lab/kernel/tests/kernel/synchronous.rs`). Eight of its twelve cases hung: all cached ones, and direct ones past the end.
+So the rule is now that **no write waits for other kernels while it keeps its own from rising.** It is committed, sweeps its pages, lets the size rise again, and only then waits for the announcement. A cached synchronous write leaves that to its `FSYNC`. The wider exemption has gone again.
+One gap is left. The size cannot rise beside a cached append that ends with a page, since a further piece may follow. If such a write has no descriptor, and another machine is waiting for this kernel, it returns once it is saved, without waiting for the notices.
 
 **Wrong guess.** That the circle went through the inode's lock, since both nodes had an errand waiting for it.
+
+## Two `fallocate`s waited for each other
+A truncation's notice had begun to wait for the inode's lock to pass, unless its holder might be waiting for another machine. A `fallocate` that waits for its own notices was not counted as such, and seed 173 of `machines_that_resize_one_file_with_no_lock_fail_no_call` hung.
+Any change that the node has in hand now counts. No test forces it.
+
+Of that test's first 210 seeds, four more had a refused fill beside a truncation or a hole, which is W10. One panicked in the model as its world was taken down.
+`links_hold_up_no_machine_that_edits_the_file` failed 8 of 200 seeds, each for a wait of over 3 s. In four of them a growth was barred, which is K52.

@@ -45,7 +45,9 @@ use std::rc::Rc;
 use std::time::Duration;
 
 use futures::future::{Either, Shared, select};
-use larkfs_fs::{Attr, Handle, LockFamily, LockOwner, Place, Revocation, Saving, SetAttr, WriteMode};
+use larkfs_fs::{
+    Attr, Handle, LockFamily, LockOwner, Place, Revocation, Saving, SetAttr, WriteMode, Written,
+};
 use larkfs_host::{Budget, Permit};
 use larkfs_map::Quotas;
 use scopeguard::ScopeGuard;
@@ -175,7 +177,7 @@ impl Vfs {
         let old_end =
             pages.writing.former_ends.lowest().unwrap_or(u64::MAX).min(*self.kernel_sizes(vnode).start());
         let (mut stale, mut _overwriting) = (is_cached.then(|| offset.min(old_end)..aim.end), None);
-        let (mut growing, mut overtaken) = (None, None);
+        let (mut growing, mut overtaken, mut must_be_announced) = (None, None, false);
         let written: Result<()> = async {
             let vet = is_cached.then(|| pages.writing.cuts.vet(offset));
             let (data, _share) = self.admit(origin.uid, data).await?;
@@ -252,7 +254,7 @@ impl Vfs {
                 false => Saving::Later,
             };
             let is_at_end = start == self.client.size(vnode.ino());
-            let _appending = (flags.direct && is_at_end).then(|| pages.padding.begin_append());
+            let _appending = (flags.direct && place == Place::End).then(|| pages.padding.begin_append());
             let may_be_first = may_go_on && (is_at_end || saving == Saving::WithNext);
             // Its call has not been looked at, since `RWF_APPEND` makes no difference to where it lands.
             let is_in_doubt = flags.direct && place != Place::End && is_at_end && len >= REQUEST_PAGES_MIN;
@@ -262,7 +264,9 @@ impl Vfs {
             pages.writing.pauses.first_piece.set(first_piece);
             let is_saved_apart = may_be_first && place == Place::End && saving == Saving::Now;
             let wanted = is_saved_apart.then(|| self.client.want_write(vnode.ino()));
-            self.client.write(handle, place, data, revoke, saving).await?;
+            let written = self.client.write_unannounced(handle, place, data, revoke, saving).await?;
+            // Otherwise the `FSYNC` that follows waits for that.
+            must_be_announced = written == Written::Committed && !(flags.sync && is_cached);
             wanted.into_iter().for_each(|wanted| self.keep_token_for_rest(&pages, wanted));
             let so_far = earlier_pieces.map_or(0, |it| it.1) + len as usize;
             pages.writing.awaiting_fsync.set(awaits_fsync.then_some((origin.thread, so_far)));
@@ -273,7 +277,8 @@ impl Vfs {
             if pages.writing.closes.closer(fh) != closer
                 && self.may_lack_descriptor(origin, &pages, fh, &aim).await
             {
-                self.client.save(vnode.ino()).await?;
+                self.client.save_unannounced(vnode.ino()).await?;
+                must_be_announced = true;
             }
             Ok(())
         }
@@ -308,8 +313,11 @@ impl Vfs {
         written?;
         pages.writing.followers.note_write();
         self.note_growth(vnode, aim.end);
+        drop(growing);
+        if must_be_announced {
+            Box::pin(self.await_announcement(&pages)).await;
+        }
         if let Some(may_go_on) = overtaken {
-            drop(growing);
             Box::pin(self.reach_own_append(&pages, may_go_on)).await;
         }
         Ok(())

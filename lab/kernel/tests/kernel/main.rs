@@ -20,5 +20,6 @@ mod settling;
 mod steps;
 mod strays;
 mod stress;
+mod synchronous;
 mod turns;
 mod writes;

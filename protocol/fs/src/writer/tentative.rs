@@ -23,7 +23,9 @@ impl Writer {
     ) -> Result<Attr> {
         assert!(set.size.is_some());
         let call = Call { set: Some(set), caller, ..Call::default() };
-        self.commit_or_take_back(file, call, user, [], None, Revocation::Nothing).await
+        let attr = self.commit_or_take_back(file, call, user, [], None, Revocation::Nothing).await?;
+        file.announced().await;
+        Ok(attr)
     }
 
     pub fn take_back_append(&self, file: &File, bytes: usize) -> bool {
@@ -33,6 +35,7 @@ impl Writer {
         is_taken
     }
 
+    /// The commit may not have been [announced](File::announced) yet.
     pub(super) async fn commit_or_take_back(
         &self,
         file: &Rc<File>,
@@ -61,8 +64,6 @@ impl Writer {
         }
         self.seal(file);
         self.start_committer(file);
-        let attr = file.changed.wait_for(|| call.outcome.get()).await?;
-        file.announced().await;
-        Ok(attr)
+        file.changed.wait_for(|| call.outcome.get()).await
     }
 }
