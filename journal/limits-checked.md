@@ -46,3 +46,4 @@ Another model, which wrote none of the product either, judged these as they were
 | N35 | [Samba replaces the time that `stat` gave](bugs/N35-smb-shows-an-old-time-while-a-file-is-open.md). | **It holds.** In 4.17.12, the end of `open_file_ntcreate` does so under no setting. Samba 4.23 was not read again. |
 | N212, for shared pages and a descriptor that a stranger has sent | [One inode has one copy of each page, and a write-back names no process](lock-holders.md#what-linux-hides-n212). | **It holds.** A page that is taken from one process comes back by `filemap_map_pages`, with no request. What the holder sees is the latest save. |
 | N212, for an orphan that keeps a lock by a mapping | Only `/proc/PID/maps` names it, and reading that can deadlock. | **It fails.** The orphan need not be named. If the known holders have been reaped, nobody has the descriptor and no `RELEASE` has come, somebody unseen has the lock. The rule for programs that cannot be told, which goes by the user, could apply just then. |
+| N212, for what [that cure](lock-holders.md#what-linux-hides-n212) leaves | A process that is stuck in its exit may be the one that has the lock. A search is good for half a second. | **It holds** for the exit, whose `FLUSH` may be waiting for the verdict. The half second is a price, and not Linux's: without it each write beside a lost lock would search every process. |

@@ -728,3 +728,18 @@ A model that wrote none of the code recorded a studio's load at d5f166e1, c6f6fb
 
 Its aimed checks found [N200](bugs/N200-a-replaced-keeper-took-a-call.md) and N263. A clean stop cut two reads short, which the manual now says. A save beside 96 mappers on a machine that was cut off took up to 5.5 s.
 It did not judge throughput, a real loss of power, the scrub, `O_DIRECT`, holes, LMDB, quotas, zones, changes of the key, clones, lost data, formats, Samba or other kernels. The fixes after fa228357 came after it.
+
+## The core's rules, tried by somebody else
+A model that wrote none of the product tried to break [the rules on histories](two-histories.md), [on the reserve](history-reserve.md) and [on accepted bytes](accepted-bytes.md), with real nodes at edfbd391. All shared three cores, and the host's load was 20 to 500.
+
+| What was tried | Runs | Result |
+|---|---|---|
+| Five to seven stores save on Monday and Tuesday. Three or more go back to Monday, by copies or by images of ext4, and save again if they can. Tuesday's disks turn up, and [the guide](../docs/recovery.md#two-histories) is followed for either history. In half, Monday was under 0b44131a. | 26 | No wrong byte, and no node of this program ended. In 24, every file of the chosen history came back. Two hung (N372). |
+| A job fills the disks beside a small history: three times over, by replacing its output, by a log, as a store dies, and across a restart of every node. | 5 | A deleted file could be restored after each. |
+| One file of 4 MiB is deleted on full disks, whose history is 3 MiB. | 1 | All snapshots went, as the manual warns, although the oldest never had that file. |
+| Every machine writes 6 MB/s in one of five styles until it is refused, through one fault at about 20% free. | 7 | With five stores and a cut, healthy machines lost accepted writes at `close`, in both runs (N371). A paused one lost its own, as the manual allows. A dead store, restarts and twelve stores lost nothing. |
+
+**N372.** Copies do not start without the two machines that kept their disks, and with those the cluster goes on as `lost`. When Tuesday's directories are then put back, some are set aside as older than the cluster remembers them. Mostly the nodes wait, and the guide's next step mends it.
+Twice they all mounted, and reads hung for as long as we looked, which was over a minute. Status said `lost`, and that duties were moving. `--keep` was tried after the second, and brought every file back. Whether `accept-loss --yes` would have is not known, since six more tries did not hang.
+
+Putting strict assertions back found [N370](limits-checked.md#a-third-reading). A drill found N373, which had been on main for twenty minutes: a fix that made an `open` fail had been tested with its own cases, and not with [the checker](checking.md#an-open-beside-a-lost-lock-n373).
