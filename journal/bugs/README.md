@@ -192,7 +192,7 @@ The *first audit of the code* is the [hostile reading of `d214d2e`](../open-bugs
 - [K6](K6-a-save-in-place-on-a-full-cluster.md): A save in place on a full cluster can lose both versions.
 - [K7](K7-a-save-did-not-survive-two-losses.md): A confirmed save did not survive two lost machines.
 - [K8](K8-later-files-cannot-be-named.md): `accept-loss` cannot name files that were made after the last copy of their directory.
-- [K9](K9-wrong-bytes-after-a-restart.md): Wrong bytes after a restart.
+- [K9](K9-wrong-bytes-after-a-restart.md): Wrong bytes after a restart, which turned out to need only racing appends.
 - [K10](K10-a-slow-machine-keeps-old-pages.md): A slow machine keeps old pages.
 - [K11](K11-a-read-mixes-two-versions.md): A read mixes two versions.
 - [K12](K12-old-answers-on-an-absent-node.md): Old answers on an absent node.

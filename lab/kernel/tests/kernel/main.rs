@@ -14,6 +14,7 @@ mod overtaken;
 mod partings;
 mod quotas;
 mod races;
+mod records;
 mod resizers;
 mod rights;
 mod settling;
