@@ -65,3 +65,21 @@ To wait instead would hang each `mv` for as long as a dead machine stays dead. T
 
 **What is left.** A copy by another process or to another name is like anybody's, and is allowed. The new mount refuses only a copy over a file, and only for ten seconds.
 An independent test of this fix also published a part by reading it first, and by `shutil.move` onto a symbolic link. `writes/copies_that_still_publish_a_part.py` has them all, and is expected to fail.
+
+## The last two ways: fixed
+[A guess that was too wide](../new-names.md#a-guess-that-was-too-wide-n210) had covered a copy by way of a temporary name, and one through a symbolic link. These were weighed in its place.
+
+| Rule | Verdict |
+|---|---|
+| Nobody reads a marked file until it is accepted | It needs no guess, but the manual says that it can be read. A database could not recover from its journal, and a scene that a dead machine had merely opened with `O_RDWR` would fail every render (B9). |
+| What a reader of the part writes is marked too | That is N210 again: a job reads the part, and its own whole output is refused. |
+| The refused name is refused to every file of that thread | So a job could not do the work again and publish it. |
+| **The refused name is refused to the part's very bytes** | Built (`fs/client/copies.rs`). That `rename` would have just the effect of the one that was refused, whatever the program means by it. |
+
+The bytes are compared only if this node has refused that name, the part still lacks writes, and the sizes agree. A job that makes the same bytes again is refused until the part is removed or accepted. Empty files are spared.
+A copy in place empties its target before any byte is known, so it still goes by signs. The refusal now also remembers the files to which its target leads, if that is a symbolic link.
+
+**What is no bug.** A program may read the saved bytes and write them under another name, on another machine, or without having tried a `rename`. Each of those calls is answered rightly, and the new file has all that was written to it.
+Only a refusal of the `read` could stop that. A local disk after a crash lets even the `rename` through.
+
+**Tests.** `copies_that_still_publish_a_part.py roundabout`, and `nor_does_a_copy_get_that_name_by_way_of_another`.

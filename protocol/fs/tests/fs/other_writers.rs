@@ -531,6 +531,21 @@ fn nor_does_it_give_a_part_a_free_name_until_that_is_accepted() {
     }
 }
 
+/// W19 and N210. A job that has read the part, and then does the work again, is not in the way.
+#[test]
+fn nor_does_a_copy_get_that_name_by_way_of_another() {
+    let job = Job::new(31);
+    job.write(4, job.handle);
+    job.fsync(4, job.handle).unwrap();
+    job.write(4, job.handle);
+    job.lose_writer();
+    assert_eq!(job.rename("new", "done"), LOST);
+    job.ws[1].save(ROOT, "copy", job.ws[1].contents(job.ino));
+    job.ws[1].save(ROOT, "redone", "DATA".into());
+    assert_eq!(job.rename("copy", "done"), LOST);
+    assert_eq!([job.rename("copy", "salvaged"), job.rename("redone", "done")], [Ok(()); 2]);
+}
+
 /// Node 4 keeps its buffer full, and its link takes over ten seconds to save that. Node 1 makes the `call` meanwhile.
 fn call_beside_a_steady_writer(call: impl AsyncFnOnce(Client, Ino, Handle) -> Result<(), Error> + 'static) {
     let (world, ws) = cluster(24, 5);
