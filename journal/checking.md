@@ -1844,3 +1844,8 @@ Still looser, and not mended: the users of `lab/check` and `storm.py`; the excus
 ## The model's errands at the end of a test
 `lab/kernel` panicked if anybody polled an errand whose task had gone. That also happened while a finished test's world was dropped (seed 202 of `machines_that_resize_one_file_with_no_lock_fail_no_call`).
 It now panics only for an errand that was killed with its node, which is what the check is for. Verdict: as strict. A killed errand still panics, and any other that is lost now hangs its test.
+
+## A test that changed with the fix of N211
+| Test | Change | Verdict |
+|---|---|---|
+| `build_from_an_emptied_file.py` | It needed a reader that is shown an empty file after another machine's `write`, and then demanded a later date. An `open` now has the writer save, so that cannot be set up. It demands the new size in all 20 tries instead. | Unjudged |

@@ -37,7 +37,5 @@ On crowded cores the case failed again. Three timeouts ended in going ahead: the
 A holder now asks again every 500 ms, and its turn ends with its lease or after 3 s of silence. A mover that was sent back keeps its turn while its thread is in `rename`, for up to 3 s. So a dead holder costs the next mover up to 3 s, where it cost half a second.
 Four old and four new copies side by side, with 24 busy loops on their four cores: 4 old failed and 0 new. Without the loops none failed. Six copies beside other work, at different times: 4 old and 0 new.
 
-## What is left
-- A mover goes ahead after 30 s without its turn, and a follower is waited for 2 s at most. A new manager knows of no earlier turn, and one of 0.2.0 still ends each after 500 ms.
-- A caller that cannot be seen to be in `rename` is not sent back, since an NFS server would not try again. That includes io_uring and 32-bit programs.
-- `rmdir` takes no turn, or `rm -r` would make a call more for each directory. It can still meet another machine's move in the same parent.
+## What was left
+Turns ran out or were lost with their manager, callers that could not be seen went ahead without one, and `rmdir` took none. [W13](bugs/W13-old-paths.md#on-the-present-mount) has the cures.

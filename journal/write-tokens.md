@@ -53,7 +53,7 @@ A query for Map counts as a read only after the writer's recall, or each waiting
 **A change of times** (N146) first has the other machines save. To take the Write token for it would drop every reader's pages, and two such calls would wait for each other's commits.
 It costs a call only if the node has neither Write nor the inode's token.
 
-**Left** (W30). A reader that has used its cache, and is away at the save, reports nothing. Withholding the inode's token until a marked file has been read would cure that, at the price of a call for each `stat` of a dead writer's files. It was not built.
+**Left** (W30). A reader that has used its cache, and is away at the save, reports nothing. Withholding the inode's token until a marked file has been read would cure that, at the price of a call for each `stat` of a dead writer's files. That has [since been built](bugs/W30-a-save-is-dated-before-it-was-seen.md#a-reader-that-is-away-at-the-save-fixed).
 
 ## What failed
 The first version passed 189 of 200 seeds of the simulator, and 183 of 203 ported tests. No seed gave a wrong answer.

@@ -58,3 +58,26 @@ Pipelines, job control, `gcc` and `gdb`, all working in the mount, ran through t
 ## Tests of narrower forms
 In `kernel/getcwd_beside_an_old_name.py`, `getcwd` gives `ENOENT` with no fault, because the directory's old name is looked up while another machine moves it.
 No test was tried for a directory that is removed just as another is moved into it.
+
+## On the present mount
+Three forms were a standoff: two committed changes, each with the lock that its kernel needs in order to follow the other. After 100 ms one was answered with its work undone. `lab/kernel`'s `movers.rs` has all three.
+
+| Form | Cure | Passed over |
+|---|---|---|
+| An `rmdir` beside a move | Only the following of the *removal* gives way. It has lost nothing, since `lookup_fast` drops the name before `lookup_slow` takes the parent's lock. | A turn for each `rmdir`, which costs `rm -r` a call for each directory. |
+| A mover that cannot be seen, as through io_uring | No mover goes ahead without its turn any more. It is sent back, and `do_renameat2` repeats it for io_uring and 32-bit programs too. A caller in the kernel that does not repeat gets `ESTALE`. | Telling such callers apart. |
+| A turn that was lost with its manager, or in 3 s of silence | From level 8 the turn is a token. It is granted under the rules of the roll, kept through the roll call, and recalled where it used to run out. | A pause in each new term, which is one more timer that ends in going ahead. |
+
+A move of a directory now waits for the roll call of each shard whose turn it needs.
+
+### Two limits
+**The old name is looked up during the move.** `fuse_dentry_revalidate` has three kinds of answer (`fs/fuse/dir.c`, 6.1 and 6.12).
+- "Gone", or any other error, makes `lookup_fast` call `d_invalidate` on that dentry, wherever it has been moved meanwhile. `getcwd` gives `ENOENT` for an unhashed dentry (`fs/d_path.c`), and asks nobody. Only a later lookup hashes it again.
+- `EINTR` and `ENOMEM` keep the dentry, but go to the program, whose `stat` would then fail needlessly.
+- "Still there" is false, and `O_PATH` or `mkdir` sends nothing more that could put it right. The same request also comes for a name that the kernel lacks, and then that answer moves the directory back.
+
+No notice renames a dentry, and the node cannot keep the question from being asked: a thread may have found the dentry long before it sends its request. W41 is the same drop.
+
+**A mover loses its lease in the middle of its `rename`.** Its turn must end with the lease, or a dead machine would stop all moves. Its kernel keeps the locks until that `rename` is answered, and the change may have been made.
+If another machine commits a move meanwhile and the first returns, each needs the other answered first. Linux sends nothing after a `rename` has succeeded, so neither program can be held.
+To answer `ESTALE` and hold Linux's second try, that try would have to be told the old names, while the machine's other programs are told the new ones through the same dentries. So the 100 ms remain for this case. No test forces it.

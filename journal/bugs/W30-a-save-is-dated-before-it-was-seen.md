@@ -47,3 +47,26 @@ Such pages now count only as a look. So a program that does read the old bytes f
 **Fix.** To open an empty file only for reading now reads it (`fuse/calls/files.rs`). A file that is emptied after its reader's `open`, and whose size alone is then looked at, is still only looked at.
 
 **Test.** `programs/build_from_an_emptied_file.py` failed in six runs of six. **Cost** (reasoned): at most one more question to the manager for such an `open`.
+
+## A reader that is away at the save: fixed
+**Cause.** A read was remembered only by its reader and by the manager of the day. So it took two absences to lose a cached read, and only one for a direct read on the manager's own machine, which the row had not said.
+
+| Option | Verdict |
+|---|---|
+| Count a lost holder of the inode's token as a reader | It may only have listed the directory. That dates an output after a later edit, which is the undone error again. |
+| Record every read of a marked file in the shard | A log and a file that is open with `O_RDWR` stay marked for hours. Each follower's turn would cost an entry. |
+| **Record only a read that does not wait for the writer** | Built (`EarlyRead`, level 8). |
+
+Such a read is the first since a writer's lease has ended, a direct one beside the holder of a writer's token, or one whose recall has left writes unsaved. An absent writer accepts no write, so one record covers all of its writes.
+Until that record is there, the file's `Token::Inode` is withheld, since a node could read under it without asking. Afterwards the file is cached like any other.
+
+**Cost** (counted, not timed). Each `stat` of a dead writer's file asks its manager until somebody has read that file. A direct read beside another machine's writer, which always asked, now also waits for one entry in the log.
+Below level 8 nothing changes. No test has the writer that is present but cannot save.
+
+**Tests.** In `times.rs`, `even_if_the_reader_is_away_by_then`, `or_has_taken_the_files_manager_with_it` and `a_dead_writers_file_is_cached_again_once_it_has_been_read`.
+
+## `tar` said that the file had changed (N211): fixed
+`tar` compares an `fstat` just after its `open` with one after its last `read`. The first `read` had the other machine save, so the two differed, though the write had come before `tar` began.
+A read-only `open` now gets the right to the pages, as that `read` would have. So it adds no call for a program that reads, and a file that nobody writes has that right with its lookup.
+To save at each `stat` instead would let a file browser disturb every writer. The price is that a program which opens such a file and never reads it waits for the save, and counts as a reader.
+`make_beside_a_save.py tar strict` is `fixed` again, and `caching.rs` has the same in the model.

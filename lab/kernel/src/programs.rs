@@ -268,7 +268,12 @@ impl Program {
     }
 
     pub async fn rename(&self, from: &str, to: &str, mode: RenameMode) -> Result<()> {
-        self.call(SystemCall::Rename, async |thread, trust| {
+        self.rename_by(SystemCall::Rename, from, to, mode).await
+    }
+
+    /// For a caller that the node may see otherwise, such as a worker of io_uring.
+    pub async fn rename_by(&self, call: SystemCall, from: &str, to: &str, mode: RenameMode) -> Result<()> {
+        self.call(call, async |thread, trust| {
             let (dir, name) = self.parent(thread, from, trust).await?;
             let (new_dir, new_name) = self.parent(thread, to, trust).await?;
             rename(thread, (dir, name), (new_dir, new_name), mode, trust).await

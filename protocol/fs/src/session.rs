@@ -87,6 +87,7 @@ struct State {
     run: OnceCell<u64>,
     shards: RefCell<BTreeMap<ShardId, ShardSession>>,
     left_roll: Signal,
+    move_turns: move_turns::OwnTurns,
     /// Questions in flight, by the token that would answer them.
     asking: RefCell<BTreeMap<Token, Rc<Signal>>>,
 
@@ -123,6 +124,7 @@ impl Session {
             run: OnceCell::new(),
             shards: RefCell::default(),
             left_roll: Signal::default(),
+            move_turns: Default::default(),
             asking: RefCell::default(),
             lease: Cell::new(None),
             tokens: RefCell::default(),

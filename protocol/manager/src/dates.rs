@@ -4,16 +4,19 @@
 //! machines see the old version until the save. If one has looked at that since the `write`, the change time must be later,
 //! or an incremental backup would miss the save. If one has read its bytes, so must the modification time, or `make` would.
 //!
-//! The manager sees the uses that need a query. It hears of the others as it recalls their tokens.
+//! The manager sees the uses that need a query. It hears of the others as it recalls their tokens. Either machine
+//! may be gone by the time of the save, so a read that does not wait for a writer is first recorded in the shard, as an
+//! [`EarlyRead`]. Until then, an absent writer's file gets no token by which it could be read without asking.
 
 use std::cell::{Cell, RefCell};
 use std::collections::BTreeSet;
 use std::rc::Rc;
 use std::time::Duration;
 
-use larkfs_base::{Ino, Instant, NodeId, Recent, Timestamp};
+use larkfs_base::{Ino, Instant, LeaseId, Level, NodeId, Recent, Timestamp};
 use larkfs_host::Host;
-use larkfs_meta::{LastUse, Submit, Token};
+use larkfs_meta::{LastUse, Redirect, Submit, Token};
+use larkfs_shard::{Draft, EarlyRead, State};
 
 use crate::Manager;
 
@@ -113,9 +116,10 @@ pub(crate) struct Dates {
 
 impl Manager {
     /// For a save whose last write was made at `written`. The file's tokens must be back.
-    pub(crate) fn date_save(&self, submit: &Submit, ino: Ino, written: Timestamp) -> Dates {
+    pub(crate) fn date_save(&self, state: State<'_>, submit: &Submit, ino: Ino, written: Timestamp) -> Dates {
         let (uses, writer) = (self.uses.files.borrow().get(&ino).unwrap_or_default(), submit.lease.node);
-        let was_read = uses.reads.except(writer).max(uses.postdated) > written;
+        let was_read = uses.reads.except(writer).max(uses.postdated) > written
+            || state.early_read(ino).is_some_and(|read| read.time > written);
         let was_seen = was_read || uses.looks.except(writer).max(self.uses.unknown_until.get()) > written;
         let present = self.present_for(submit).max(written);
         if was_read {
@@ -123,6 +127,40 @@ impl Manager {
         }
         let date = |is_late| if is_late { present } else { written };
         Dates { mtime: date(was_read), ctime: date(was_seen) }
+    }
+
+    /// Before a read is answered. `has_waited` says that the holders of writers' tokens have saved for it.
+    pub(crate) async fn note_read(
+        &self,
+        ino: Ino,
+        reader: LeaseId,
+        has_waited: bool,
+    ) -> Result<(), Redirect> {
+        let time = self.host().wall_clock();
+        self.uses.note(ino, reader.node, LastUse { looked: time, read: time });
+        let is_early = |state: State<'_>| {
+            self.is_first_read_due(state, ino, reader.node)
+                || !has_waited && state.marks(ino).any(|it| it.node != reader.node)
+        };
+        if !self.view.map().allows(Level(8)) || !self.applied(is_early).await {
+            return Ok(());
+        }
+        let note = |draft: &mut Draft<'_>| {
+            let absentees = self.absent_writers(draft.state(), ino, reader.node);
+            draft.note_early_read(ino, EarlyRead { time: self.host().wall_clock(), absentees })
+        };
+        self.record(note).await
+    }
+
+    /// Whether the node's read would be the first since one of the file's writers has gone.
+    pub(crate) fn is_first_read_due(&self, state: State<'_>, ino: Ino, reader: NodeId) -> bool {
+        let is_recorded = |writer| state.early_read(ino).is_some_and(|read| read.absentees.contains(writer));
+        self.view.map().allows(Level(8)) && !self.absent_writers(state, ino, reader).iter().all(is_recorded)
+    }
+
+    fn absent_writers(&self, state: State<'_>, ino: Ino, reader: NodeId) -> Vec<LeaseId> {
+        let is_absent = |&lease: &LeaseId| !state.is_on_roll(lease) || self.view.has_expired(lease);
+        state.marks(ino).filter(|it| it.node != reader).filter(is_absent).collect()
     }
 
     /// Who has read a file under an earlier manager is known only to the readers.

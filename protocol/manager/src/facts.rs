@@ -2,7 +2,7 @@
 //!
 //! This may be run several times, so it grants nothing. `ask` then grants the tokens.
 
-use larkfs_base::{Ino, KIB};
+use larkfs_base::{Ino, KIB, NodeId};
 use larkfs_host::Work;
 use larkfs_meta::{Data, Entry, Extent, Fact, Found, InodeView, Kind, Name, Refusal, Token, Writers};
 use larkfs_shard::State;
@@ -27,12 +27,20 @@ const ATTR_BYTES: usize = 100;
 pub(crate) struct Facts<'a> {
     manager: &'a Manager,
     applied: State<'a>,
-    pub found: Vec<Fact>,
+    asker: NodeId,
+    pub found: Told,
+}
+
+#[derive(Default)]
+pub(crate) struct Told {
+    pub facts: Vec<Fact>,
+    /// The files among them that must not be read without asking (see `dates`).
+    pub unread: Vec<Ino>,
 }
 
 impl<'a> Facts<'a> {
-    pub fn new(manager: &'a Manager, applied: State<'a>) -> Facts<'a> {
-        Facts { manager, applied, found: Vec::new() }
+    pub fn new(manager: &'a Manager, applied: State<'a>, asker: NodeId) -> Facts<'a> {
+        Facts { manager, applied, asker, found: Told::default() }
     }
 
     /// Returns roughly how many bytes it added.
@@ -42,8 +50,11 @@ impl<'a> Facts<'a> {
         if !self.manager.roll_called.get() {
             self.manager.write_tokens.presume(ino, self.applied.marks(ino).collect());
         }
+        if view.attr.kind == Kind::File && self.manager.is_first_read_due(self.applied, ino, self.asker) {
+            self.found.unread.push(ino);
+        }
         let bytes = view_bytes(&view);
-        self.found.push(Fact::Inode(view));
+        self.found.facts.push(Fact::Inode(view));
         Ok(bytes)
     }
 
@@ -57,7 +68,7 @@ impl<'a> Facts<'a> {
 
     pub fn name_and_inode(&mut self, dir: Ino, name: &Name) -> Result<(), Refusal> {
         let entry = self.applied.entry(dir, name)?;
-        self.found.push(Fact::Name { dir, name: name.clone(), entry });
+        self.found.facts.push(Fact::Name { dir, name: name.clone(), entry });
         if let Some(Entry { ino, .. }) = entry {
             self.offer_inode(ino, EXTENTS_ASKED_MAX);
         }

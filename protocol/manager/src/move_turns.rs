@@ -1,20 +1,22 @@
 //! Giving out the turns at moving a directory's subdirectories, one at a time and in order of arrival.
+//!
+//! From level 8 a turn ends only on its holder's word, or with its lease. A new manager hears of it in its roll call.
 
 use std::cell::RefCell;
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::rc::Rc;
 use std::time::Duration;
 
 use futures::channel::{mpsc, oneshot};
 use futures::future::Shared;
 use futures::{FutureExt, StreamExt};
-use larkfs_base::Ino;
+use larkfs_base::{Ino, Level};
 use larkfs_host::Budget;
-use larkfs_meta::{EndMoveTurn, MoveTurnId, Redirect, TakeMoveTurn};
+use larkfs_meta::{EndMoveTurn, MoveTurnId, Redirect, TakeMoveTurn, Token};
 
 use crate::Manager;
 
-/// A turn that is not asked for again within this time has lost its holder, or the news of its end.
+/// A turn that is not asked for again within this time may have lost its holder, or the news of its end.
 const SILENCE_MAX: Duration = Duration::from_secs(3);
 const HOLDER_LOOK_INTERVAL: Duration = Duration::from_millis(500);
 
@@ -22,6 +24,14 @@ const HOLDER_LOOK_INTERVAL: Duration = Duration::from_millis(500);
 pub(crate) struct MoveTurns {
     lines: RefCell<BTreeMap<Ino, Rc<Budget>>>,
     wanted: RefCell<BTreeMap<MoveTurnId, Wanted>>,
+    /// Those that have just been kept through a recall.
+    kept: RefCell<BTreeSet<MoveTurnId>>,
+}
+
+impl MoveTurns {
+    pub fn note_kept(&self, turn: MoveTurnId) {
+        self.kept.borrow_mut().insert(turn);
+    }
 }
 
 /// A place in line, and then the turn itself. Dropping it gives up either.
@@ -35,14 +45,27 @@ impl Manager {
         self: Rc<Self>,
         TakeMoveTurn { turn, .. }: TakeMoveTurn,
     ) -> Result<(), Redirect> {
-        let come = {
-            let mut all = self.move_turns.wanted.borrow_mut();
-            let wanted = all.entry(turn).or_insert_with(|| self.line_up(turn));
-            let _or_it_has_ended = wanted.renewals.unbounded_send(());
-            wanted.come.clone()
-        };
-        let _is_only_dropped = come.await;
+        self.await_move_turn(turn).await;
         Ok(())
+    }
+
+    /// It lines up at once, and not only when the result is awaited.
+    pub(crate) fn await_move_turn(self: &Rc<Self>, turn: MoveTurnId) -> impl Future<Output = ()> + use<> {
+        let mut all = self.move_turns.wanted.borrow_mut();
+        let wanted = all.entry(turn).or_insert_with(|| self.line_up(turn));
+        let _or_it_has_ended = wanted.renewals.unbounded_send(());
+        wanted.come.clone().map(drop)
+    }
+
+    /// Once the roll has been called, and before anybody else lines up.
+    pub(crate) fn restore_move_turns(self: &Rc<Self>) {
+        self.move_turns.kept.take().into_iter().for_each(|turn| drop(self.await_move_turn(turn)));
+    }
+
+    async fn is_move_turn_kept(&self, turn: MoveTurnId) -> bool {
+        let lease = self.view.map().lease_of(turn.node).filter(|_| self.view.map().allows(Level(8)));
+        self.recall(lease.into_iter().map(|it| (it, vec![Token::MoveTurn(turn)])).collect()).await;
+        self.move_turns.kept.borrow_mut().remove(&turn)
     }
 
     fn line_up(self: &Rc<Self>, turn: MoveTurnId) -> Wanted {
@@ -55,7 +78,7 @@ impl Manager {
             let (_permit, host) = (line.take(1).await, manager.host());
             drop(waiting);
             let mut heard_at = host.now();
-            while host.now() - heard_at < SILENCE_MAX {
+            while host.now() - heard_at < SILENCE_MAX || manager.is_move_turn_kept(turn).await {
                 match host.timeout(HOLDER_LOOK_INTERVAL, renewed.next()).await {
                     Ok(Some(())) => heard_at = host.now(),
                     Err(_) if manager.view.map().holds_lease(turn.node) => {}

@@ -9,7 +9,7 @@ use serde::{Deserialize, Serialize};
 use crate::Redirect;
 
 /// One node's turn at moving directories into, out of or within `dir`.
-#[derive(Debug, Clone, Copy, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+#[derive(Debug, Clone, Copy, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
 pub struct MoveTurnId {
     pub dir: Ino,
     pub node: NodeId,

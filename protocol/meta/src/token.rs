@@ -8,7 +8,7 @@ use larkfs_base::{Ino, ShardId, Timestamp};
 use larkfs_host::rpc::{Method, Request, Service};
 use serde::{Deserialize, Serialize};
 
-use crate::{Name, WriteMode};
+use crate::{MoveTurnId, Name, WriteMode};
 
 /// One manager's reign over a shard: its Raft term.
 #[derive(Debug, Clone, Copy, Default, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
@@ -68,6 +68,8 @@ pub enum Token {
     Spent(Ino, LastUse),
     /// What [`Query::Pin`](crate::Query::Pin) has said, in the answer to a roll call. It needs level 8.
     Pin(Ino),
+    /// A turn at moving directories. Its holder keeps it through any recall until its move has ended. It needs level 8.
+    MoveTurn(MoveTurnId),
 }
 
 /// When a node last used a file, by its own clock. A save's times depend on that.
@@ -89,6 +91,7 @@ impl Token {
             Token::Pages(ino) | Token::Size(ino) | Token::Owner(ino) | Token::Location(ino) => ino,
             Token::Map(ino) | Token::Append(ino) | Token::Write(ino) => ino,
             Token::Gate(ino) | Token::Unsaved(ino) | Token::Spent(ino, _) | Token::Pin(ino) => ino,
+            Token::MoveTurn(turn) => turn.dir,
         }
     }
 

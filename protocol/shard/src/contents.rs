@@ -6,7 +6,7 @@ use std::ops::Range;
 use std::time::Duration;
 
 use larkfs_base::codec::Since;
-use larkfs_base::{Epoch, Ino, NodeId};
+use larkfs_base::{Epoch, Ino, LeaseId, NodeId, Timestamp};
 use larkfs_meta::{Attr, Basis, Refusal, Token, WriteMode};
 use serde::{Deserialize, Serialize};
 
@@ -29,11 +29,25 @@ pub(crate) struct Contents {
     /// If the last change was a step of a [reversion](Draft::revert): to which snapshot, and up to where.
     #[serde(with = "Since::<7>")]
     reverted_to: Option<(Epoch, u64)>,
+    #[serde(with = "Since::<8>")]
+    early_read: Option<EarlyRead>,
+}
+
+/// The last read that was let at a file while another node may have had unsaved writes to it.
+#[derive(Debug, Clone, PartialEq, Serialize, Deserialize)]
+pub struct EarlyRead {
+    pub time: Timestamp,
+    /// The file's writers whose leases had ended. All their writes came before the read.
+    pub absentees: Vec<LeaseId>,
 }
 
 impl State<'_> {
     fn contents(self, ino: Ino) -> Contents {
         self.get(keys::contents(ino)).unwrap_or_default()
+    }
+
+    pub fn early_read(self, ino: Ino) -> Option<EarlyRead> {
+        self.contents(ino).early_read
     }
 
     pub fn check_basis(self, ino: Ino, basis: Basis) -> Result<(), Refusal> {
@@ -138,6 +152,12 @@ impl Draft<'_> {
     pub fn set_quiet_time(&mut self, time: Duration) {
         if time != self.state().quiet_time() {
             self.put(keys::quiet_time(), &time);
+        }
+    }
+
+    pub fn note_early_read(&mut self, ino: Ino, read: EarlyRead) {
+        if self.state().attr(ino).is_ok() {
+            self.put(keys::contents(ino), &Contents { early_read: Some(read), ..self.state().contents(ino) });
         }
     }
 

@@ -50,6 +50,7 @@ mod trim;
 mod undo;
 mod writers;
 
+pub use contents::EarlyRead;
 pub use draft::{Draft, Effects, Obstacle, State};
 pub use inodes::{Newborn, founding_batch, serials_per_allotment, skip_serials};
 pub use intents::{Decision, Intent, Ticket, TransactionId};

@@ -76,13 +76,13 @@ impl Vfs {
         // The root's turn also stands for the kernel's one lock on all moves between directories.
         let dirs =
             [from.dir.ino(), to.dir.ino()].into_iter().chain((from.dir != to.dir).then_some(Ino::ROOT));
+        let earlier = earlier
+            .filter(|it| [it.from.dir, it.to.dir].map(Vnode::ino) == [from.dir, to.dir].map(Vnode::ino));
         let turn = earlier.and_then(|it| it.turn).unwrap_or_else(|| self.client.take_move_turn(dirs));
-        // Only the system call is sure to try again.
-        let gives_way = self.is_in_the_way_before(&turn).await
-            && is_first_try
-            && self.kernel.system_call(origin).await == SystemCall::Rename;
+        // A caller that does not try again gets an error, which is better than a wrong path elsewhere.
+        let gives_way = self.is_in_the_way_before(&turn).await;
         let outcome = if gives_way { Err(Error::STALE) } else { change.await };
-        if is_first_try && matches!(outcome, Err(Error::STALE)) {
+        if (is_first_try || gives_way) && matches!(outcome, Err(Error::STALE)) {
             self.send_back(origin, (from, to), turn, !gives_way);
         }
         outcome
@@ -110,7 +110,12 @@ impl Vfs {
             let is_expected = || all.borrow().get(&thread).is_some_and(|it| it.sent_at == sent_at);
             let second_try = async {
                 vfs.host.sleep(RETURN_LOOK_INTERVAL).await;
-                while is_expected() && vfs.kernel.system_call(origin).await == SystemCall::Rename {
+                while is_expected()
+                    && matches!(
+                        vfs.kernel.system_call(origin).await,
+                        SystemCall::Rename | SystemCall::Unknown { .. }
+                    )
+                {
                     vfs.host.sleep(RETURN_LOOK_INTERVAL).await;
                 }
             };

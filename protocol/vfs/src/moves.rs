@@ -51,11 +51,18 @@ pub(crate) struct Moves {
     followed: RefCell<BTreeMap<Vnode, Trail>>,
     /// Those whose movers have yet to be answered, each with [`Vfs::unbroken_spell`] as its announcement came.
     awaited: RefCell<Vec<(Vnode, Option<u64>)>>,
-    /// The directories that programs here are moving or removing, and since when.
-    own: RefCell<Vec<(Ino, Instant)>>,
+    own: RefCell<Vec<OwnChange>>,
     /// The threads whose own lookups may have failed to move one of them, and into which parent.
     finders: RefCell<BTreeMap<u32, (Vnode, Vnode)>>,
     ended: Signal,
+}
+
+/// A program here is moving or removing a directory.
+#[derive(Clone, Copy, PartialEq)]
+struct OwnChange {
+    dir: Ino,
+    since: Instant,
+    is_removal: bool,
 }
 
 /// What is left to do for a directory that is being followed.
@@ -106,16 +113,17 @@ impl Vfs {
 
     /// Lasts for a `rename` or `rmdir`. If that is of a directory, it keeps the kernel's locks until the other machines
     /// have followed.
-    pub(crate) fn begin_own_move(&self, found: Option<Vnode>) -> Option<impl Drop> {
+    pub(crate) fn begin_own_move(&self, found: Option<Vnode>, is_removal: bool) -> Option<impl Drop> {
         let dir = found.filter(|_| self.is_any_directory(found))?;
-        let (all, own) = (&self.moves.own, (dir.ino(), self.host.now()));
+        let (all, own) = (&self.moves.own, OwnChange { dir: dir.ino(), since: self.host.now(), is_removal });
         all.borrow_mut().push(own);
         Some(scopeguard::guard((), move |()| all.borrow_mut().retain(|&it| it != own)))
     }
 
-    /// For the mover. It does not wait long behind a move by this node, which may be waiting for its node in the same way.
-    /// That can happen only if one of the two has no turn.
-    pub(crate) async fn await_following(&self, dir: Vnode) {
+    /// For the machine that has changed the directory. A change by this node may have a lock that following needs, and be
+    /// waiting for that machine in the same way. A removal then gives way, since the kernel drops a name before it takes any
+    /// lock. Two moves meet only if one has lost its turn with its lease, and then neither could ever end.
+    pub(crate) async fn await_following(&self, dir: Vnode, is_removal: bool) {
         let (Moves { awaited, own, ended, .. }, began) = (&self.moves, self.host.now());
         awaited.borrow_mut().push((dir, self.unbroken_spell()));
         scopeguard::defer!(awaited.borrow_mut().retain(|it| it.0 != dir));
@@ -126,7 +134,10 @@ impl Vfs {
             .await
             .is_err()
         {
-            if own.borrow().iter().any(|&(_, since)| self.host.now() - since.max(began) >= STANDOFF_TIME) {
+            let is_standoff = |own: &OwnChange| {
+                (is_removal || !own.is_removal) && self.host.now() - own.since.max(began) >= STANDOFF_TIME
+            };
+            if own.borrow().iter().any(is_standoff) {
                 return;
             }
         }

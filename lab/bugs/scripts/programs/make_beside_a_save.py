@@ -22,7 +22,6 @@ def case(c):
 
     def use(number):
         words = ["make", "-C", other] if TOOL == "make" else ["tar", "-g", c.home / "state", "-cf", c.home / f"{number}.tar", "-C", other, "."]
-        # The first run's read has the write saved, which `tar` notices (N211).
         outcome = run(*words)
         assert outcome[0] == 0 or (number, *outcome) == (0, 1, "tar: ./scene: file changed as we read it"), outcome
         return outcome[0] != 0

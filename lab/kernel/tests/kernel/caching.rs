@@ -82,3 +82,20 @@ fn a_node_that_is_cut_off_shows_nothing_old() {
     assert_eq!(found.take(), Some(Err(Refusal::NotFound.into())));
     assert_eq!(contents.map(|it| it.take().expect("it hangs")), [b"second"; 3]);
 }
+
+/// N211. `tar` takes a file to have changed under it unless these agree.
+#[test]
+fn a_reader_gets_the_same_attributes_before_and_after_it_reads_an_earlier_write() {
+    let (_world, [artist, backup, ..]) = cluster();
+    artist.save("scene", "old");
+    let _still_open = artist.run(async |it| {
+        let file = it.open("scene", crate::cluster::flags(larkfs_vfs::AccessMode::WriteOnly)).await.unwrap();
+        file.write(0, "newer").await.map(|()| file).unwrap()
+    });
+    let [before, after] = backup.on(&backup.open("scene"), async |file| {
+        let before = file.stat().await.unwrap();
+        assert_eq!(file.read(0, 9).await.unwrap(), b"newer");
+        [before, file.stat().await.unwrap()].map(|it| (it.size, it.mtime, it.ctime))
+    });
+    assert_eq!(before, after);
+}

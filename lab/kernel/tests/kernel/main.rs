@@ -8,6 +8,7 @@ mod handles;
 mod holes;
 mod loads;
 mod long_waits;
+mod movers;
 mod names;
 mod order;
 mod overtaken;

@@ -110,7 +110,10 @@ impl Session {
         let Recall { shard, serial, tokens, size, is_truncation, moved_to } = recall;
         self.host().meters().add("client_recalls", 1);
         self.meet_term(shard, serial.term);
-        let mut kept = Vec::new();
+        let mut kept = self.0.move_turns.kept(shard, &tokens, self.0.lease.get());
+        if let [Token::MoveTurn(_)] = tokens[..] {
+            return kept;
+        }
         let resized = resized_file(&tokens);
         let mut writes_kept_out = None;
         if let Some(ino) = tokens.first().map(Token::ino).filter(|_| is_truncation && resized.is_none()) {

@@ -140,7 +140,6 @@ fn an_absentees_save_is_dated_later_only_if_its_file_was_read_meanwhile() {
     }
 }
 
-#[larkfs_bugs::open(W30, "dated before the build")]
 #[test]
 fn even_if_the_reader_is_away_by_then() {
     let (world, ws) = cluster(7, 5);
@@ -153,6 +152,43 @@ fn even_if_the_reader_is_away_by_then() {
     world.isolate(&ws[3].computer);
     ws[4].fsync(handle).unwrap();
     assert!(times(&ws[4], ino).0 > built, "the save is dated before the build");
+}
+
+/// W30. Each machine is the reader in turn, so one is the file's manager, and no memory of the read is left.
+#[test]
+fn or_has_taken_the_files_manager_with_it() {
+    for (reader, is_writer_away) in (0..4).flat_map(|it| [(it, false), (it, true)]) {
+        let (world, ws) = cluster(9, 5);
+        let [read, listed] = ["read", "listed"].map(|name| ws[0].save(Ino::ROOT, name, "old".into()));
+        let handles = [read, listed].map(|ino| write(&world, &ws[4], ino));
+        let (written, _) = times(&ws[4], listed);
+        if is_writer_away {
+            world.isolate(&ws[4].computer);
+            world.run_for(LEASE_ENDS);
+        }
+        times(&ws[reader], listed);
+        let began = ws[reader].computer.host().wall_clock();
+        assert_eq!(ws[reader].contents(read), "old");
+        world.heal();
+        world.isolate(&ws[reader].computer);
+        handles.into_iter().for_each(|handle| ws[4].fsync(handle).unwrap());
+        assert!(times(&ws[4], read).0 > began, "{reader}, {is_writer_away}");
+        assert_eq!(times(&ws[4], listed).0, written);
+    }
+}
+
+#[test]
+fn a_dead_writers_file_is_cached_again_once_it_has_been_read() {
+    let (world, ws) = cluster(10, 5);
+    let ino = ws[0].save(Ino::ROOT, "pack", "old".into());
+    write(&world, &ws[4], ino);
+    world.isolate(&ws[4].computer);
+    world.run_for(LEASE_ENDS);
+    ws[2].contents(ino);
+    times(&ws[3], ino);
+    let asks = ws[3].count("client_asks");
+    times(&ws[3], ino);
+    assert_eq!(ws[3].count("client_asks"), asks);
 }
 
 /// N146.

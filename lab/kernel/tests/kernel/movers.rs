@@ -1,0 +1,86 @@
+//! W13. Two machines change directories at once, and each has a lock that its kernel needs in order to follow the other.
+
+use std::time::Duration;
+
+use larkfs_base::Ino;
+use larkfs_fs::Refusal;
+use larkfs_kernel::Program;
+use larkfs_vfs::{RenameMode, SystemCall};
+
+use crate::cluster::{LEASE_ENDS, Workstation, cluster};
+
+/// Each makes a directory, which the other works in.
+fn workers(pair: [&Workstation; 2], paths: [&'static str; 2]) -> [Program; 2] {
+    [0, 1].map(|own| {
+        pair[own].run(async move |it| it.mkdir(paths[own]).await.unwrap());
+        pair[1 - own].run(async move |it| it.chdir(paths[own]).await.unwrap())
+    })
+}
+
+/// Moves the worker's directory. The result says whether its path was right as that returned.
+fn begin_move(
+    mover: &Workstation,
+    call: SystemCall,
+    worker: Program,
+    [from, to]: [&'static str; 2],
+) -> impl FnOnce() -> Option<bool> + use<> {
+    let program = mover.linux.program(0);
+    let outcome = mover.computer.spawn(async move {
+        program.rename_by(call, from, to, RenameMode::Replace).await.unwrap();
+        worker.getcwd() == Ok(format!("/{to}"))
+    });
+    move || outcome.take()
+}
+
+#[test]
+fn a_move_and_a_removal_beside_it_are_both_followed() {
+    for lead_micros in (0..6000).step_by(500) {
+        let (world, [mover, remover, ..]) = cluster();
+        let [in_moved, in_removed] = workers([&mover, &remover], ["wip", "old"]);
+        let (program, host) = (remover.linux.program(0), remover.computer.host());
+        let removed = remover.computer.spawn(async move {
+            host.sleep(Duration::from_micros(lead_micros)).await;
+            program.rmdir("old").await.unwrap();
+            in_removed.getcwd()
+        });
+        let moved = begin_move(&mover, SystemCall::Rename, in_moved, ["wip", "final"]);
+        world.run_for(Duration::from_secs(1));
+        assert_eq!(
+            (moved(), removed.take()),
+            (Some(true), Some(Err(Refusal::NotFound.into()))),
+            "{lead_micros}"
+        );
+    }
+}
+
+#[test]
+fn movers_that_cannot_be_seen_take_turns_too() {
+    for call in [SystemCall::UNSEEN, SystemCall::Unknown { is_asynchronous: true }, SystemCall::Other] {
+        let (world, [one, other, ..]) = cluster();
+        let [first, second] = workers([&one, &other], ["a", "b"]);
+        let moves = (begin_move(&one, call, first, ["a", "c"]), begin_move(&other, call, second, ["b", "d"]));
+        world.run_for(Duration::from_secs(1));
+        assert_eq!([moves.0(), moves.1()], [Some(true); 2], "{call:?}");
+    }
+}
+
+fn is_manager_of_root(station: &Workstation) -> bool {
+    let view = station.node.view();
+    view.map().shards[usize::from(Ino::ROOT.shard().0)].replicas[0].node == view.me()
+}
+
+/// The second mover's question may reach the new manager before the first has been heard from.
+#[test]
+fn a_turn_outlives_its_manager() {
+    for lead_micros in (0..6000).step_by(500) {
+        let (world, stations) = cluster();
+        let others = Vec::from_iter(stations.iter().filter(|it| !is_manager_of_root(it)));
+        let [first, second] = workers([others[0], others[1]], ["a", "b"]);
+        let moved = begin_move(others[0], SystemCall::Rename, first, ["a", "c"]);
+        world.run_for(Duration::from_micros(lead_micros));
+        stations.iter().find(|it| is_manager_of_root(it)).unwrap().computer.kill();
+        let moved_too = begin_move(others[1], SystemCall::Rename, second, ["b", "d"]);
+        world.run_for(LEASE_ENDS);
+        assert_eq!([moved(), moved_too()], [Some(true); 2], "{lead_micros}");
+    }
+}
