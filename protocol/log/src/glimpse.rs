@@ -18,21 +18,29 @@ struct Sums {
     heard_at: Instant,
     used_bytes: f64,
     usable_bytes: f64,
+    room_bytes: f64,
 }
 
 impl Glimpse {
-    pub fn note(&self, now: Instant, space: Space) {
+    /// `room_bytes` is all that the store would still take from users.
+    pub fn note(&self, now: Instant, space: Space, room_bytes: u64) {
         let earlier = self.sums(now).unwrap_or_default();
         self.0.set(Some(Sums {
             heard_at: now,
             used_bytes: earlier.used_bytes * FADING + space.used_bytes as f64,
             usable_bytes: earlier.usable_bytes * FADING + space.usable_bytes as f64,
+            room_bytes: earlier.room_bytes * FADING + room_bytes as f64,
         }));
     }
 
     /// The share of the users' room that is taken, garbage included. `None` once the council's sum is as new.
     pub fn fill(&self, now: Instant) -> Option<f64> {
         self.sums(now).map(|it| it.used_bytes / it.usable_bytes.max(1.0))
+    }
+
+    /// What the stores would still take, with their reserves, as a share of the users' room. Likewise.
+    pub fn room(&self, now: Instant) -> Option<f64> {
+        self.sums(now).map(|it| it.room_bytes / it.usable_bytes.max(1.0))
     }
 
     fn sums(&self, now: Instant) -> Option<Sums> {

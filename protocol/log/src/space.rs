@@ -5,14 +5,15 @@
 //! than any delete that came before it. It may borrow from the reserve only while the live data fits without that,
 //! or to replace what has been deleted since a refusal.
 //!
-//! **Bytes that `write` has accepted have room.** A node accepts no more than its share of what is free. If others take that
-//! room first, those bytes borrow at once, and from a part of the reserve that no other save can reach.
+//! **Bytes that `write` has accepted have room.** A node accepts no more than its share of what is free, and counts on no garbage
+//! for that. If others take that room first, those bytes borrow at once, and from a part of the reserve that no other save can reach.
 
 use std::cell::Cell;
 use std::time::Duration;
 
 use larkfs_base::{Instant, SEGMENT_BYTES_MAX, lease_times};
 use larkfs_map::{Slot, Standing};
+use larkfs_store::room_for_users;
 
 use crate::place::Unplaced;
 use crate::{Claim, Log, SaveError, disk_bytes_for, full_width};
@@ -160,8 +161,21 @@ impl Log {
         let margin_bytes = (total_bytes / 100 * MARGIN_PERCENT).min(MARGIN_BYTES_MAX);
         let map = self.0.view.map();
         let writers = map.members.keys().filter(|&&node| map.holds_lease(node)).count().max(1);
+        let wanted_bytes = bytes as u64 * writers as u64 * SHARE_DIVISOR;
         self.0.failed_for_room.get().is_none()
-            && free_bytes > margin_bytes + bytes as u64 * writers as u64 * SHARE_DIVISOR
+            && free_bytes > margin_bytes + wanted_bytes
+            && (self.space_with(self.empty_disk_bytes()).free_bytes >= wanted_bytes
+                || larkfs_base::planted("writes-are-accepted-on-garbage"))
+    }
+
+    /// What the stores would take from users now, with their reserves. Garbage is only a forecast: its count is seconds old,
+    /// and the slack of narrow stripes cannot be won while a store is down.
+    fn empty_disk_bytes(&self) -> u64 {
+        let (view, disks) = (&self.0.view, self.0.view.cluster_space());
+        let glimpsed = self.0.glimpse.room(view.host().now()).map(|share| share * disks.usable_bytes as f64);
+        let room_bytes =
+            room_for_users(view, disks, 1.0).min(glimpsed.map_or(u64::MAX, |bytes| bytes as u64));
+        room_bytes.saturating_sub(disks.stranded_bytes)
     }
 
     /// The most that can be free if all disks are like those that have just answered this node.
