@@ -7,7 +7,7 @@ So `write` succeeded and the save failed. Programs that never call `fsync` do no
 An append that the kernel may have split was never checked at all, since its pieces must be saved together.
 
 ## The rule
-1. **A node accepts only its share:** a quarter of what is free beyond the margin, divided by the number of leases. Beyond that, `write` saves before it returns, which empties the buffer.
+1. **A node accepts only its share:** a quarter of what is free beyond the margin, divided by the number of leases. Beyond that, `write` saves before it returns, which empties the buffer. Nor does it accept more than that share of the room that exists now, without any garbage ([N371](bugs/N371-writes-accepted-on-garbage.md)).
 2. **It goes by the newer of two figures.** Each answer to a put says how full that store is (`log/glimpse.rs`). Small disks fill faster than the council can add them up.
 3. **Accepted bytes have a claim** (`Log::save_accepted`). Once the room that they expected has gone, or they have waited 1.5 s, they borrow at once, and up to all that a store takes from users.
    Other saves stop at nine tenths of that. In the end they also take a stripe of any width.

@@ -59,3 +59,16 @@ The simulator's operator does neither, and so waited in vain for `ok`. The check
 | `--lone-fault 8` | 11, such as 810051129 | Calls of over 5 s. That is B5, which [N4's fix](bugs/N4-cold-start-erases-all-history.md) has made likelier |
 | `--sick --lone-fault 14` | 810063015, 810063120, 810063230 | The same violation. Not traced |
 | `--heavy` | 810079046 | Shards had no room. By its status this is B4 |
+
+## 5,000 across the options, and 1,000 disasters with a retirement, at edfbd391
+`lab/sim/sweep 1130000000 5000`, in the profile `sim`, had **no failure.** It included 350 seeds with a lone fault, and 200 with a lone sickness.
+
+`sim --disaster --retire --seed 1140000000 --runs 1000` is the sweep that [K38](bugs/K38-a-repair-waited-for-ever.md) lacked. No repair waited while status said `degraded`, and no file that was judged was lost or wrong. Five seeds failed, and each ended before its last judgement.
+
+| Seed | Cause | Outcome |
+|---|---|---|
+| 1140000707 | No room to rebuild in. Status says `full`. | [B4](bugs/B4-repair-never-ended.md) |
+| 1140000086 | A node was in quarantine, and absent when the council was founded anew. The new map kept its quarantine but not its dossier, and only nodes with a dossier were ever released. | N350, fixed: `a_quarantine_ends_although_the_council_was_founded_anew_without_its_node` |
+| 1140000706 | Nine machines of ten were put back to snapshots, and a replica of theirs took part before the tenth was heard. The tenth then waited with its later disk. | [L18](bugs/L18-the-council-is-gone.md) |
+| 1140000781 | All were put back to backups of different moments. One waited as a later disk, and its message said what to do. The simulated operator never follows that advice. | As [designed](two-histories.md). The check is left as it is. |
+| 1140000965 | The same, but the node first served for 45 s while status said `ok`, and waited only from its next start. We did not find which of its commits the others had forgotten. | N351, open |

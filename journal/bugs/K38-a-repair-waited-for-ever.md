@@ -13,4 +13,4 @@ Status said `full` only if the live data exceeded the users' room in all. But a 
 ## Fix
 A node reports when a repair that lacks room has restored nothing for a minute, and status then says `full`. Test: `status_says_full_once_a_repair_has_got_no_room_for_a_minute`.
 
-`sim --disaster --retire --seed 772000 --runs 120`, which includes 772075, then had no failure. The review had asked for 1,000 seeds. That run was stopped after 330 s, with none.
+`sim --disaster --retire --seed 772000 --runs 120`, which includes 772075, then had no failure. The review had asked for 1,000 seeds. That run was stopped after 330 s, with none. [A later one](../ten-thousand-seeds.md) of 1,000 had one repair that waited, and status said `full`.
