@@ -24,6 +24,14 @@ Test: `a_save_on_full_disks_waits_for_the_count_of_garbage_only_if_the_last_one_
 That is about 4 in 1,000 seeds, and so not yet shown to be as good as `200c5ebe`. In 625848411 and 625848688, one call is several saves that each wait for room, for 2 to 4.5 s. The first begins five seconds before its fault.
 That is [B5](B5-long-saves-on-full-disks.md), which stays open.
 
+## A larger search, at edfbd391
+`sim --lone-fault 8 --cramped --seed 1150000000 --runs 450` covers about 3,000 seeds, and 8 failed, with saves of 5.1 to 5.7 s. That is 2.7 in 1,000.
+
+We read all eight. The count of garbage is not logged, but each has the same form. One segment of 120 to 800 KB waited 3.3 to 5.1 s, and looked for room 47 to 70 times. Meanwhile short segments, of the same node too, found room within a second, and a few saves were refused.
+Each began in the last 3.2 s of its fault. After 0.6 s all who wait are equals, so room that comes free in scraps goes to whoever needs least. That is the first form in [B5](B5-long-saves-on-full-disks.md), on disks of 8 MiB or so.
+
+The cure that is left to try is for stores to keep room for the save that has waited longest. It stays open, and now has a row.
+
 ## Another seed of the same search
 625851297 with `--stragglers 8000` had a rename that was unanswered for 19 s, until the power was cut. It fails only with the client that has since been deleted. Other calls on that node took 3 to 7 s each, behind messages that were held up for up to 8 s,
 and this one needs several in a row. We did not trace it further.
