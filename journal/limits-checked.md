@@ -47,3 +47,6 @@ Another model, which wrote none of the product either, judged these as they were
 | N212, for shared pages and a descriptor that a stranger has sent | [One inode has one copy of each page, and a write-back names no process](lock-holders.md#what-linux-hides-n212). | **It holds.** A page that is taken from one process comes back by `filemap_map_pages`, with no request. What the holder sees is the latest save. |
 | N212, for an orphan that keeps a lock by a mapping | Only `/proc/PID/maps` names it, and reading that can deadlock. | **It fails.** The orphan need not be named. If the known holders have been reaped, nobody has the descriptor and no `RELEASE` has come, somebody unseen has the lock. The rule for programs that cannot be told, which goes by the user, could apply just then. |
 | N212, for what [that cure](lock-holders.md#what-linux-hides-n212) leaves | A process that is stuck in its exit may be the one that has the lock. A search is good for half a second. | **It holds** for the exit, whose `FLUSH` may be waiting for the verdict. The half second is a price, and not Linux's: without it each write beside a lost lock would search every process. |
+| W37, for a cached append of unknown length that ends with a page | [Nothing says which piece is the last](bugs/W37-a-copy-missed-its-own-append.md#appends-that-may-go-on). | **It holds.** In 6.12, a piece that ends in a page which is not up to date looks the same whether or not more follows. A short one that ends with a whole page is nearly always the last, but `fuse_perform_write` goes on after a passing fault or a want of memory, so that would be a guess. |
+| N177, for a `read` that has passed the gate | [`fuse_cache_read_iter` asks once](order-of-writes.md#drops-that-the-node-knows-of-n213). | **It holds,** as for a fault. For a 32-bit caller it is work not done: `/proc` shows its call too, by other numbers. |
+| K9 | [A load of racing appends](bugs/K9-wrong-bytes-after-a-restart.md) shows it in 4 runs of 4 of the old commit, and in none of 8 now. | Closed rightly. It is no limit, and the entry says that the tie to the first sighting is an inference. |
