@@ -1848,4 +1848,4 @@ It now panics only for an errand that was killed with its node, which is what th
 ## A test that changed with the fix of N211
 | Test | Change | Verdict |
 |---|---|---|
-| `build_from_an_emptied_file.py` | It needed a reader that is shown an empty file after another machine's `write`, and then demanded a later date. An `open` now has the writer save, so that cannot be set up. It demands the new size in all 20 tries instead. | Unjudged |
+| `build_from_an_emptied_file.py` | It needed a reader that is shown an empty file after another machine's `write`, and then demanded a later date. An `open` now has the writer save, so that cannot be set up. It demands the new size in all 20 tries instead. | Stricter. What it allowed with a later date is now ruled out. |

@@ -50,3 +50,6 @@ Another model, which wrote none of the product either, judged these as they were
 | W37, for a cached append of unknown length that ends with a page | [Nothing says which piece is the last](bugs/W37-a-copy-missed-its-own-append.md#appends-that-may-go-on). | **It holds.** In 6.12, a piece that ends in a page which is not up to date looks the same whether or not more follows. A short one that ends with a whole page is nearly always the last, but `fuse_perform_write` goes on after a passing fault or a want of memory, so that would be a guess. |
 | N177, for a `read` that has passed the gate | [`fuse_cache_read_iter` asks once](order-of-writes.md#drops-that-the-node-knows-of-n213). | **It holds,** as for a fault. For a 32-bit caller it is work not done: `/proc` shows its call too, by other numbers. |
 | K9 | [A load of racing appends](bugs/K9-wrong-bytes-after-a-restart.md) shows it in 4 runs of 4 of the old commit, and in none of 8 now. | Closed rightly. It is no limit, and the entry says that the tie to the first sighting is an inference. |
+| W13, for a lookup of the old name | [No answer keeps the dentry and is true](bugs/W13-old-paths.md#two-limits). | **It holds.** "Still there" would be true of a call that began before the move, but the node cannot tell that request from one that began after it. Judged by reasoning, and `d_splice_alias` of 6.12. |
+| W13, for a mover that returns from an absence | Each kernel needs its own `rename` answered before it can follow the other's. | **It holds.** `__d_unalias` only tries the lock that a `rename` keeps until it is answered. No test forces the case. |
+| W19, for a copy under another name | Each of its calls is answered rightly. | **No bug.** P7 is about the file, and the copy has all that was written to it. |
