@@ -1,7 +1,7 @@
 # N371: `write` accepted bytes on the strength of garbage that never came free
 
 Found on real nodes, by an attempt to break [the rule on accepted bytes](../accepted-bytes.md). Five stores of 128 MiB and two caches each wrote 6 MB/s, and one store was cut off at a quarter free.
-Up to five of the six healthy machines then got `ENOSPC` from `close`, and each lost 0.5 to 2 MB that `write` had accepted. It showed in 3 of 5 runs here.
+Up to five of the six healthy machines then got `ENOSPC` from `close`, and each lost 0.5 to 2 MB that `write` had accepted. It showed in 2 of 4 runs here.
 
 ## Wrong guesses
 | Guess | What showed it wrong |
@@ -25,5 +25,7 @@ A node now also accepts no more than its share of what the stores would take at 
 | **Count only room that exists** | Chosen. It needs no forecast to be right. |
 
 **Cost,** reasoned. Only disks that garbage has all but filled are affected. Five stores of 1 GiB then let a machine buffer 0.25 to 2.5 MB between commits, and the studio's 600 machines 28 MB or more each.
+
+No healthy machine lost a write in four real runs after this. The one that was cut off still did in three, which the manual allows: it had buffered more than the part that is kept for such bytes.
 
 **Test:** `what_all_nodes_may_accept_has_room_although_the_reported_garbage_never_comes_free`, with the planted bug `writes-are-accepted-on-garbage`.
