@@ -97,7 +97,7 @@ pub(crate) struct Wait {
 }
 
 impl Wait {
-    /// For a save that has been waiting for nodes, and not for room.
+    /// For a save that has been waiting for nodes and not for room, or whose bytes have only now been accepted.
     pub fn with_new_patience(self, now: Instant) -> Wait {
         Wait { in_touch_since: now, last: now, ..self }
     }
