@@ -46,6 +46,7 @@ test-long: test-package
 	cargo test --release -p larkfs-fs --test fs -- --ignored
 	STORM_SECONDS=60 cargo test --release -p larkfs-posix --test scenarios storm -- --nocapture
 	cargo test --release -p larkfs-model -- --ignored --nocapture
+	cargo test --release -p larkfs --test operations import -- --ignored
 	cargo test --release -p larkfs-lab --test check -- --ignored
 	lab/formats/mixed-versions
 	cargo test --release -p larkfs-lab --test differential -- --ignored --nocapture

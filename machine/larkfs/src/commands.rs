@@ -3,6 +3,7 @@
 mod backup;
 mod check;
 mod files;
+mod import;
 mod loss;
 mod members;
 mod restart;
@@ -26,6 +27,7 @@ use serde::Serialize;
 use serde::de::DeserializeOwned;
 
 use crate::control::{self, Request};
+use crate::import::{Options, Part};
 
 #[derive(Subcommand)]
 pub enum Command {
@@ -127,6 +129,33 @@ pub enum Command {
         verify: bool,
         #[command(flatten)]
         via: Via,
+    },
+    /// Copy a tree into larkfs, with its owners, modes, times, ACLs, attributes, links and holes. It needs root.
+    ///
+    /// A further run resumes it, and copies only what has changed. No file appears half written.
+    /// Exits with 0 if DEST equals SOURCE, 1 if DEST has further names or lacks ACLs that are not those of POSIX,
+    /// 2 if some names have changed meanwhile or could not be imported, and 3 on an error.
+    Import {
+        /// A directory.
+        source: PathBuf,
+        /// The directory on a larkfs mount that is to have what SOURCE has. It is made if it is missing.
+        dest: PathBuf,
+        // It makes a mirror, so there is no gain to measure. It is off because it destroys what was made in DEST. Turn it
+        // on while the studio still works in SOURCE. See journal/import.md.
+        /// Also remove from DEST what SOURCE lacks.
+        #[arg(long)]
+        delete: bool,
+        // It finds damage, and changes that have left a file's size and times alone. It is off because it reads all
+        // data on both sides. Turn it on before the source is given up. See journal/import.md.
+        /// Then read every byte back, and compare it.
+        #[arg(long)]
+        verify: bool,
+        /// Do one share of the work, such as 2/4. Other machines run the other shares.
+        #[arg(long, value_name = "N/COUNT", default_value = "1/1")]
+        part: Part,
+        /// Print JSON.
+        #[arg(long)]
+        json: bool,
     },
     /// Show how much a tree holds, without holes, parity or history. A file with several names counts once.
     Du {
@@ -302,6 +331,14 @@ impl Command {
             Command::Backup { dest, keep, verify, via } => {
                 return block_on(backup::run(&via, &dest, keep.into(), verify));
             }
+            Command::Import { source, dest, delete, verify, part, json } => {
+                return import::run(
+                    &source,
+                    &dest,
+                    &Options { deletes: delete, verifies: verify, part },
+                    json,
+                );
+            }
             Command::Du { json, path } => block_on(usage::print(&path, json))?,
             Command::Quota(command) => block_on(command.run())?,
             Command::Snapshot(command) => block_on(command.run())?,
@@ -410,6 +447,6 @@ fn word(variant: impl Serialize) -> String {
 }
 
 /// Users choose file names, and must not be able to put escape sequences on an operator's terminal.
-fn printable(path: &std::path::Path) -> String {
+pub fn printable(path: &std::path::Path) -> String {
     path.to_string_lossy().chars().map(|char| if char.is_control() { '?' } else { char }).collect()
 }

@@ -66,6 +66,8 @@ pub enum Request {
     Wake,
     /// After the answer, the connection is a [history channel](crate::history_channel).
     History,
+    /// After the answer, the connection is an [import channel](crate::import::channel).
+    Import,
     StopAll,
     TakeTurns(Vec<NodeId>),
     Waves,

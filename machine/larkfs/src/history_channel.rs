@@ -201,7 +201,7 @@ fn spawn<T>(work: impl FnOnce() -> T + Send + 'static) -> io::Result<()> {
     thread::Builder::new().name("history".into()).spawn(move || drop(work())).map(drop)
 }
 
-fn write_frame(mut stream: &UnixStream, value: &impl Serialize) -> io::Result<()> {
+pub fn write_frame(mut stream: &UnixStream, value: &impl Serialize) -> io::Result<()> {
     let mut frame = vec![0; size_of::<u32>()];
     codec::append(&mut frame, value);
     let (head, body) = frame.split_at_mut(size_of::<u32>());
@@ -209,7 +209,7 @@ fn write_frame(mut stream: &UnixStream, value: &impl Serialize) -> io::Result<()
     stream.write_all(&frame)
 }
 
-fn read_frame<T: DeserializeOwned>(reader: &mut impl Read, bytes_max: usize) -> io::Result<T> {
+pub fn read_frame<T: DeserializeOwned>(reader: &mut impl Read, bytes_max: usize) -> io::Result<T> {
     let mut head = [0; size_of::<u32>()];
     reader.read_exact(&mut head)?;
     let mut body = vec![0; bytes_max.min(u32::from_le_bytes(head) as usize)];

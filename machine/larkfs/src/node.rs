@@ -104,6 +104,10 @@ pub fn run(options: NodeOptions) -> Result<()> {
             News::Command(Request::History, replier) if has_started => {
                 history_server.serve(replier.keep_open())
             }
+            News::Command(Request::Import, replier) if has_started => {
+                let importer = baton.map(|parts, _| parts.node.get().map(|it| it.importer().clone()));
+                crate::import::channel::serve(replier.keep_open(), importer)
+            }
             News::Command(Request::Restart { needs_turn }, replier) => {
                 let is_settled = has_started && !mount.awaits_new_keeper();
                 let own = Predecessor::describe(&baton, &options, &disk).filter(|_| is_settled);

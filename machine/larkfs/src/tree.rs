@@ -23,7 +23,7 @@ use rustix::fs::{AtFlags, CWD, FileType, Mode, OFlags, SeekFrom, Timespec, Times
 const CHUNK_BYTES: u64 = 2 * MIB as u64;
 const CHUNKS_AT_ONCE_MAX: usize = 16;
 /// The tree's own machine gives every file one.
-const LABEL_XATTR: &str = "security.selinux";
+pub const LABEL_XATTR: &str = "security.selinux";
 
 pub struct Tree(OwnedFd);
 
@@ -49,7 +49,7 @@ impl Place {
 
 /// An inode that is held open. As a path it leads to just that, whatever becomes of its names.
 pub struct Held {
-    _inode: OwnedFd,
+    inode: OwnedFd,
     path: PathBuf,
 }
 
@@ -69,7 +69,7 @@ fn hold(path: &Path, flags: OFlags) -> io::Result<(OwnedFd, PathBuf)> {
     Ok((held, path))
 }
 
-fn path_to(held: &OwnedFd) -> PathBuf {
+fn path_to(held: &impl AsRawFd) -> PathBuf {
     format!("/proc/self/fd/{}", held.as_raw_fd()).into()
 }
 
@@ -124,7 +124,17 @@ fn wrong_xattrs<'a>(path: &Path, old: &'a Version) -> io::Result<BTreeMap<OsStri
 
 impl Held {
     pub fn open(path: &Path) -> io::Result<Held> {
-        hold(path, OFlags::empty()).map(|(_inode, path)| Held { _inode, path })
+        hold(path, OFlags::empty()).map(|(inode, path)| Held { inode, path })
+    }
+
+    pub fn of(file: &impl AsRawFd) -> io::Result<Held> {
+        let inode = rustix::fs::open(path_to(file), OFlags::PATH | OFlags::CLOEXEC, Mode::empty())?;
+        Ok(Held { path: path_to(&inode), inode })
+    }
+
+    /// Of a symbolic link.
+    pub fn target(&self) -> io::Result<OsString> {
+        Ok(OsStr::from_bytes(rustix::fs::readlinkat(&self.inode, "", [])?.as_bytes()).into())
     }
 
     /// Changes only what differs, so that it needs no right that the change does not.
@@ -187,9 +197,7 @@ impl Source<'_> {
             let file = File::options().write(true).create_new(true).mode(0o600).open(path)?;
             self.fill(&file, attr).await?;
             finish(&file)?;
-            let file = OwnedFd::from(file);
-            let inode = rustix::fs::open(path_to(&file), OFlags::PATH | OFlags::CLOEXEC, Mode::empty())?;
-            return Ok(Held { path: path_to(&inode), _inode: inode });
+            return Ok(Held::of(&file)?);
         }
         let target = if attr.kind == Kind::Symlink { Some(self.target(attr).await?) } else { None };
         match &target {
@@ -206,7 +214,7 @@ impl Source<'_> {
                 None => found.mode() & 0o7777 == 0 && found.rdev() == u64::from(attr.rdev),
             };
         ensure!(is_like, "something else has taken its name");
-        Ok(Held { _inode: inode, path })
+        Ok(Held { inode, path })
     }
 
     /// Writes the contents into an empty file. Holes stay holes.

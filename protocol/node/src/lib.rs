@@ -19,6 +19,7 @@ pub use larkfs_council::{
 use larkfs_fs::Client;
 use larkfs_history::History;
 use larkfs_host::rpc::Rpc;
+use larkfs_import::Importer;
 use larkfs_log::Log;
 use larkfs_manager::Managers;
 pub use larkfs_map::Role;
@@ -77,6 +78,7 @@ struct Parts {
     client: Client,
     operator: Operator,
     history: History,
+    importer: Importer,
 }
 
 impl Node {
@@ -126,7 +128,8 @@ impl Node {
         let is_history_proven = move || member.is_history_proven();
         Cleaner::start(&view, &store, &repair, &log, &managers, config.scrub_period, is_history_proven);
         let operator = Operator::start(&view, &client, &cache, &log, &managers, &store);
-        Ok(Node(Rc::new(Parts { membership, view, log, cache, client, operator, history })))
+        let importer = Importer::new(&view, &managers, &log, &history);
+        Ok(Node(Rc::new(Parts { membership, view, log, cache, client, operator, history, importer })))
     }
 
     pub fn fs(&self) -> Client {
@@ -139,6 +142,10 @@ impl Node {
 
     pub fn history(&self) -> &History {
         &self.0.history
+    }
+
+    pub fn importer(&self) -> &Importer {
+        &self.0.importer
     }
 
     pub fn operator(&self) -> &Operator {

@@ -18,7 +18,7 @@ use crate::{Draft, Link, State, Version, keys};
 const OVERTAKEN_SECONDS_MAX: u64 = 600;
 
 /// Names and values together, for one inode. They travel with every view of it.
-const XATTR_BYTES_MAX: usize = 128 * KIB;
+pub(crate) const XATTR_BYTES_MAX: usize = 128 * KIB;
 /// A shard skips whenever it may have forgotten some. See journal/inode-numbers.md.
 const INODE_NUMBERS_SKIPPED: std::ops::Range<u64> = 1 << 23..(1 << 23) + (1 << 26);
 const ALLOTTED_SERIALS_MIN: u64 = 1 << 16;
@@ -26,7 +26,7 @@ const ALLOTTED_SERIALS_MIN: u64 = 1 << 16;
 const EXACT_SERIAL_MAX: u64 = 1 << 38;
 /// The mount keeps its aliases in the bits above this.
 const SKIPPED_SERIAL_MAX: u64 = 1 << 40;
-const MODE_BITS: u16 = 0o7777;
+pub(crate) const MODE_BITS: u16 = 0o7777;
 pub(crate) const SETGID: u16 = 0o2000;
 const GROUP_MAY_RUN: u16 = 0o0010;
 
@@ -124,6 +124,12 @@ impl Newborn {
             generation: Generation::default(),
             dir_generation: parent.generation,
         }
+    }
+
+    /// For a symbolic link.
+    pub(crate) fn leading_to(mut self, target: Bytes) -> Newborn {
+        self.inode.contents = target;
+        self
     }
 
     pub fn opened_by(self, writer: Option<ListedWriter>) -> Newborn {

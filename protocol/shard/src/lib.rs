@@ -24,6 +24,7 @@
 mod contents;
 mod draft;
 mod extents;
+mod imports;
 mod inodes;
 mod intents;
 mod keys;
@@ -52,6 +53,7 @@ mod writers;
 
 pub use contents::EarlyRead;
 pub use draft::{Draft, Effects, Obstacle, State};
+pub use imports::WholeInode;
 pub use inodes::{Newborn, founding_batch, serials_per_allotment, skip_serials};
 pub use intents::{Decision, Intent, Ticket, TransactionId};
 pub use links::Link;

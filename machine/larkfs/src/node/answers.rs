@@ -80,7 +80,7 @@ async fn carry_out(
         Request::Plight { yields } => json!(plight(rpc, yields).await?),
         Request::PrepareForSleep => json!(mount.clone().prepare_for_sleep().await),
         Request::Wake => json!(mount.wake()),
-        Request::History => json!(node().map(drop)?),
+        Request::History | Request::Import => json!(node().map(drop)?),
         Request::Restart { .. } | Request::ServingVersion => unreachable!("the main thread answers these"),
         Request::Petition(petition) => json!(operator()?.petition(&petition).await?),
     })

@@ -10,6 +10,7 @@ mod disks;
 mod doctor;
 mod fleet;
 mod history;
+mod import;
 mod loss;
 mod mount_point;
 mod restart;

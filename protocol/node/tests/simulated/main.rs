@@ -12,6 +12,7 @@ mod founding;
 mod generations;
 mod hidden_damage;
 mod history;
+mod importing;
 mod joining;
 mod later_backups;
 mod leases;
