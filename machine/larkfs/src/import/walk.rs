@@ -1,6 +1,6 @@
 //! Going through both trees: making directories, and removing what the source lacks.
 
-use std::cell::RefCell;
+use std::cell::{Cell, RefCell};
 use std::collections::BTreeMap;
 use std::os::unix::ffi::OsStrExt;
 use std::os::unix::fs::MetadataExt;
@@ -70,6 +70,8 @@ pub struct Worker<'a> {
     pub linked: &'a LinkedFiles,
     pub history: History,
     channel: Channel,
+    /// The directory to which it has last given the source's times.
+    last_changed: Cell<Option<Ino>>,
     /// Whether each shard may have lost data.
     pub suspects: RefCell<BTreeMap<ShardId, bool>>,
 }
@@ -80,8 +82,14 @@ impl Pass<'_> {
         let linked = LinkedFiles::default();
         let hire = || {
             let (history, channel) = (history_channel::connect(dest)?, Channel::open(dest)?);
-            let worker =
-                Worker { pass: self, linked: &linked, history, channel, suspects: RefCell::default() };
+            let worker = Worker {
+                pass: self,
+                linked: &linked,
+                history,
+                channel,
+                last_changed: Cell::new(None),
+                suspects: RefCell::default(),
+            };
             Ok(move |job| worker.work(job))
         };
         pool::run(vec![Job::Top(top)], hire)?;
@@ -98,7 +106,9 @@ impl Worker<'_> {
     fn work(&self, job: Job) -> Result<Vec<Job>> {
         let mut more = Vec::new();
         match job {
-            Job::Top(ino) => self.enter(PathBuf::new(), |_| self.version(ino), &mut more)?,
+            Job::Top(ino) => {
+                self.note("".as_ref(), self.enter(PathBuf::new(), |_| self.version(ino), &mut more))?
+            }
             Job::Directory(parent, slot) => {
                 let path = child_path(&parent.path, &slot.name);
                 let entered = self.enter(path.clone(), |like| self.provide(&parent, slot, like), &mut more);
@@ -134,7 +144,10 @@ impl Worker<'_> {
 
     pub fn install(&self, dir: &Dir, names: Vec<Installment>, now: Timestamp) -> Result<Option<Attr>> {
         let &Dir { ino: dir, atime, mtime, .. } = dir;
-        self.channel.install(&Install { dir, names, atime, mtime, now, stamp: 0, complaint: false })
+        let made =
+            self.channel.install(&Install { dir, names, atime, mtime, now, stamp: 0, complaint: false })?;
+        self.last_changed.set(Some(dir));
+        Ok(made)
     }
 
     pub fn look_up(&self, dir: &Dir, name: &Name) -> Result<Slot> {
@@ -212,7 +225,15 @@ impl Worker<'_> {
             report.summary().attributes_set += 1;
             self.note_mended(&dir.path);
         }
-        // Even in a new one, since nothing else may come to be put there. For the top, this also shows that the cluster can import.
+        // That spares most small directories a change for their times alone.
+        if let [Job::Files(_, slots)] = &mut jobs[..] {
+            self.last_changed.set(None);
+            *jobs = self.settle_files(&dir, std::mem::take(slots))?;
+            if self.last_changed.get() == Some(dir.ino) {
+                return Ok(());
+            }
+        }
+        // For the top, this also shows that the cluster can import.
         if present.attr.mtime != dir.mtime || dir.path.as_os_str().is_empty() {
             self.install(&dir, Vec::new(), now())?;
         }
