@@ -29,7 +29,25 @@ Changes of an existing inode's owner or mode, and `rmdir`, go through the mount,
   Names that only the destination has give status 1, since the trees are then not equal.
 
 ## Figures
-FIGURES
+`scripts/bench-import`, three runs each on a quiet machine with 32 cores: twelve nodes, one disk, and the source in memory. `rsync` took turns with it, on smaller trees.
+
+| Source | `larkfs import` | `rsync -aHAXS` |
+|---|---|---|
+| Files of 20 kB, 100 to a directory | 31,100 to 32,700 files a second | 88 to 95 |
+| Files of 2 kB, 100 to a directory | 31,400 to 32,600 | |
+| Files of 20 kB, 4 to a directory | 4,300 to 4,800 | 77 to 81 |
+| Files of 50 MB | 755 to 1,137 MB/s | 169 to 183 |
+| The same, on links of 1 Gbit/s | 101 to 103 MB/s | |
+| A further run over the first row, with nothing changed | 70,800 to 76,600 files a second | 3,900 to 4,300 |
+
+| | |
+|---|---|
+| Raft entries for a file | 0.06 with 100 to a directory, and 1.28 with 4. `rsync` takes 6.1 and 7.8. |
+| The link's limit | 125 MB/s carry 100 MB/s of files beside their parity, and a little more since the importer is a store. So 81% is the whole link. |
+| A small directory's files and times in one change, by itself | 4,119, 4,121 and 3,771 files a second before; 4,821, 4,689 and 4,335 after. Entries fell from 1.53 to 1.28. **That still misses 5,000.** |
+| Three parts | 32,700 to 34,200 files a second, against 31,100 to 32,700 for one. They shared the same cores and disk, so this shows no growth curve. |
+
+Only the row with 4 to a directory was measured after that last change.
 
 ## What failed
 - The first version asked the manager for an unnamed file's attributes, in order to link it. That question hides orphans.
