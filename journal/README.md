@@ -168,6 +168,7 @@ Its code has been deleted. These entries still say much about Linux.
 - [silent-death.md](silent-death.md): The peak is measured with a machine that goes silent, on warm memory, and the saves that meet it are reported apart.
 - [first-writer.md](first-writer.md): A directory is managed by the node that made it, which halves each round trip to its manager.
 - [processor-time.md](processor-time.md): Holders no longer keep a second copy of what they read, and readers keep shorter queues during saves. The aims for processor time were not shown to be reached.
+- [plain-saves.md](plain-saves.md): A last `chmod` clears the mark. Shorter segments lose, and not spinning gains on busy cores.
 - [small-calls.md](small-calls.md): Serving a program from its own core came nowhere near the target for small writes, and was not kept.
 - [write-behind.md](write-behind.md): A stream of small writes is queued and answered at once. That took the slowest saves from over five times wire time to about 3.5, where the target is 1.6.
 - [small-files.md](small-files.md): Small files live in their inodes and come with a listing, so a cold walk asks about once for each directory.

@@ -30,6 +30,20 @@ fn a_change_of_mode_and_times_shares_the_commit_of_the_writes_before_it() {
 }
 
 #[test]
+fn the_close_after_it_costs_no_call_even_if_the_handle_can_read() {
+    let (_world, ws) = cluster(51, 5);
+    let submits = ws[0].count("client_submits");
+    let file = ws[0].run(async |fs| {
+        let (attr, file) = fs.create(Ino::ROOT, b"draft", new(Kind::File), Access::ReadWrite).await.unwrap();
+        fs.put(file, Place::At(0), noise(1, 100_000)).await.unwrap();
+        fs.setattr(attr.ino, SetAttr { mode: Some(0o600), ..SetAttr::default() }).await.unwrap();
+        file
+    });
+    ws[0].close(file).unwrap();
+    assert_eq!(ws[0].count("client_submits") - submits, 2);
+}
+
+#[test]
 fn a_write_that_comes_after_a_change_of_times_sets_them_again() {
     let (_world, ws) = cluster(52, 5);
     let attr = ws[0].run(async |fs| {

@@ -1,0 +1,32 @@
+# The plain path of a save
+
+## The problem
+Without passthrough, each `write` is a round trip through FUSE. A save of 50 MB in calls of 4 KiB takes ten times its wire time. Three small changes were timed, each by itself.
+
+## What was measured
+Ten nodes on a quiet host of 32 cores. Each save creates a file, writes it, sets its mode, closes it and renames it. Another node checked the last of each kind. W is `O_WRONLY`, and R is `O_RDWR`.
+Each figure is one run's median, in ms.
+
+| 50 MB at 10 Gbit/s, on 0b44131a's new mount | 4 KiB | 8 KiB | 1 MiB |
+|---|---|---|---|
+| W | 543, 541, 660 | 350, 318, 361 | 89, 89, 98 |
+| R | 499, 525, 674 | 305, 333, 413 | 90, 94, 99 |
+
+The same rows of today's code were run, but their output was cut off. So were those of a bare path that skips all of `Vfs::write`'s checks, which would bound what a short path can gain. Both are still to be measured.
+
+| 5 MB at 1 Gbit/s | W, 4 KiB | R, 4 KiB | R, 1 MiB |
+|---|---|---|---|
+| As it was | 65, 65, 64 | 82, 79, 68 | 61.1, 60.8, 60.9 |
+| **The commit of the `chmod` clears the mark** | 62, 72, 64 | 62, 80, 65 | **57.5, 58.8, 57.6** |
+| Early and first segments half as long | 79, 75, 68 | 83, 87, 90 | 58.2, 59.5, 59.7 |
+
+- **Folding is kept.** A file that was opened `O_RDWR` kept its mark while it had pages, so its `close` made a fourth Raft entry. The pages now go before the commit that carries the `chmod`. It saves 3 ms, and changes nothing for W, whose column shows the noise.
+- **Shorter segments are not.** They gain 2 ms for large calls, and lose 4 to 22 for small ones.
+
+| 50 MB with every core busy, 4 KiB | W | R |
+|---|---|---|
+| As it is | 818, 1,128, 691 | 686, 793, 1,101 |
+| The reader sleeps after each write | 622, 573, 488 | 633, 722, 626 |
+
+Sleeping was quicker in all six pairs. It is not kept yet. The trial also left the writer its loan of priority across those sleeps, so the two effects are not told apart.
+It also needs a rule for when the cores are busy, since spinning wins on idle ones.
