@@ -737,9 +737,27 @@ A model that wrote none of the product tried to break [the rules on histories](t
 | Five to seven stores save on Monday and Tuesday. Three or more go back to Monday, by copies or by images of ext4, and save again if they can. Tuesday's disks turn up, and [the guide](../docs/recovery.md#two-histories) is followed for either history. In half, Monday was under 0b44131a. | 26 | No wrong byte, and no node of this program ended. In 24, every file of the chosen history came back. Two hung (N372). |
 | A job fills the disks beside a small history: three times over, by replacing its output, by a log, as a store dies, and across a restart of every node. | 5 | A deleted file could be restored after each. |
 | One file of 4 MiB is deleted on full disks, whose history is 3 MiB. | 1 | All snapshots went, as the manual warns, although the oldest never had that file. |
-| Every machine writes 6 MB/s in one of five styles until it is refused, through one fault at about 20% free. | 7 | With five stores and a cut, healthy machines lost accepted writes at `close`, in both runs (N371). A paused one lost its own, as the manual allows. A dead store, restarts and twelve stores lost nothing. |
+| Every machine writes 6 MB/s in one of five styles until it is refused, through one fault at about 20% free. | 7 | With five stores and a cut, healthy machines lost accepted writes at `close`, in both runs (N371, since fixed). A paused one lost its own, as the manual allows. A dead store, restarts and twelve stores lost nothing. |
 
 **N372.** Copies do not start without the two machines that kept their disks, and with those the cluster goes on as `lost`. When Tuesday's directories are then put back, some are set aside as older than the cluster remembers them. Mostly the nodes wait, and the guide's next step mends it.
 Twice they all mounted, and reads hung for as long as we looked, which was over a minute. Status said `lost`, and that duties were moving. `--keep` was tried after the second, and brought every file back. Whether `accept-loss --yes` would have is not known, since six more tries did not hang.
 
 Putting strict assertions back found [N370](limits-checked.md#a-third-reading). A drill found N373, which had been on main for twenty minutes: a fix that made an `open` fail had been tested with its own cases, and not with [the checker](checking.md#an-open-beside-a-lost-lock-n373).
+
+## A studio's load, from edfbd391 to 79fd2be7
+The same model ran the recorder of [the check after the switch](#after-the-switch-to-one-mount), with more faults: a loss of power that resets no connection, a store that is gone until it is being rebuilt, and `larkfs restart` on all machines at once.
+The seeds were 110101 to 110106 at edfbd391, 110201 to 110203 at 09a92b0b, and 110301 and 110302 on a development build with 79fd2be7.
+
+| | This program | Upgrades from 0b44131a, one machine at a time |
+|---|---|---|
+| Runs | 6, of which two on disks that were 88% full | 3 from its default mount, and 2 from the other |
+| Calls, and faults | 421,340, and 106 | 223,383, and 65 |
+| Confirmed saves and appends | 9,464 and 25,085 | 5,711 and 11,409 |
+| Saved data lost, and wrong answers | None | None |
+| Longest wait on a healthy node | 2.45 s | 2.11 s, but 10.3 s for the shared log while nodes of 0b44131a had their trial mount |
+| Errors on healthy nodes | None | Five refused moves of a directory, all by the old default mount (B9) |
+
+The project's own checker ran with no excuse at all for an absent node's save, which is stricter than `overtaken.rs`. Sixty simulated seeds and 16 drills with 186,091 calls passed at edfbd391. Thirteen drills at 09a92b0b found only N373.
+So that excuse could probably go, outside the drills of upgrades. It was left, since twenty runs of the drills did not fit.
+
+Not judged: throughput, the scrub, `O_DIRECT`, databases, quotas, zones, Samba and other kernels.
