@@ -761,3 +761,5 @@ The project's own checker ran with no excuse at all for an absent node's save, w
 So that excuse could probably go, outside the drills of upgrades. It was left, since twenty runs of the drills did not fit.
 
 Not judged: throughput, the scrub, `O_DIRECT`, databases, quotas, zones, Samba and other kernels.
+
+The fixes that came after 79fd2be7 were in none of these runs. The check has yet to be repeated on them.
