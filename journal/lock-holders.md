@@ -72,3 +72,6 @@ One form could be cured: the holder could *open* a changed file after the loss, 
 
 ## Tests
 `jobs.rs` and `holders.rs` in the client's tests; the cases of N212; the cases of W21, W24 and L30; `a_lost_lock_stops_its_holder_and_no_other_job_of_its_user`.
+
+## The locked file itself still opens
+Refusing a holder's `open` of a changed file broke two scenarios, in which programs open the locked file again to ask for its lock. That refusal hid nothing, since the lock's descriptor can be mapped anyway. It now applies only to other files.

@@ -81,3 +81,8 @@ No notice renames a dentry, and the node cannot keep the question from being ask
 **A mover loses its lease in the middle of its `rename`.** Its turn must end with the lease, or a dead machine would stop all moves. Its kernel keeps the locks until that `rename` is answered, and the change may have been made.
 If another machine commits a move meanwhile and the first returns, each needs the other answered first. Linux sends nothing after a `rename` has succeeded, so neither program can be held.
 To answer `ESTALE` and hold Linux's second try, that try would have to be told the old names, while the machine's other programs are told the new ones through the same dentries. So the 100 ms remain for this case. No test forces it.
+
+### A second try goes ahead again (N321)
+"No mover goes ahead without its turn" did not hold up. A second try whose directories have been moved meanwhile needs another turn, and Linux does not try a third time, so the program got `ESTALE`.
+`three_nodes_shuffle_the_directories_that_their_programs_work_in` met that in its first run. Such a try goes ahead as it used to, which is an open wrong answer.
+Left to try: keep the root's turn, which both tries need, and take the further ones while holding it.

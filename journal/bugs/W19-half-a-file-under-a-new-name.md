@@ -83,3 +83,7 @@ A copy in place empties its target before any byte is known, so it still goes by
 Only a refusal of the `read` could stop that. A local disk after a crash lets even the `rename` through.
 
 **Tests.** `copies_that_still_publish_a_part.py roundabout`, and `nor_does_a_copy_get_that_name_by_way_of_another`.
+
+## Equal bytes alone are no copy
+`morning_after.py` has two programs write equal files, one of which may lack writes. Once that one had been refused a name, the whole one was refused it too.
+A file now counts as a copy only if some program on the machine has had the part open since the refusal.

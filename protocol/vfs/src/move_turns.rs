@@ -79,10 +79,10 @@ impl Vfs {
         let earlier = earlier
             .filter(|it| [it.from.dir, it.to.dir].map(Vnode::ino) == [from.dir, to.dir].map(Vnode::ino));
         let turn = earlier.and_then(|it| it.turn).unwrap_or_else(|| self.client.take_move_turn(dirs));
-        // A caller that does not try again gets an error, which is better than a wrong path elsewhere.
-        let gives_way = self.is_in_the_way_before(&turn).await;
+        // Linux tries again only once, so a second try goes ahead (N321).
+        let gives_way = self.is_in_the_way_before(&turn).await && is_first_try;
         let outcome = if gives_way { Err(Error::STALE) } else { change.await };
-        if (is_first_try || gives_way) && matches!(outcome, Err(Error::STALE)) {
+        if is_first_try && matches!(outcome, Err(Error::STALE)) {
             self.send_back(origin, (from, to), turn, !gives_way);
         }
         outcome

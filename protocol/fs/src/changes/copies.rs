@@ -35,6 +35,8 @@ struct RefusedRename {
     thread: u32,
     /// Whether that thread has opened the part since, and so may have its bytes.
     was_opened: bool,
+    /// Whether any program here has had it open since. Without that, a file with the same bytes is no copy.
+    may_be_copied: bool,
 }
 
 impl RefusedRenames {
@@ -67,13 +69,16 @@ impl Changes {
         );
         let (to, thread, mut refused) =
             ((to.0, to.1.clone()), self.thread(), self.refused_renames.0.borrow_mut());
+        let may_be_copied =
+            self.files.is_read(part) || refused.iter().any(|it| it.part == part && it.may_be_copied);
         refused.retain(|it| (it.part, &it.to) != (part, &to));
-        refused.push_front(RefusedRename { part, to, replaced, thread, was_opened: false });
+        refused.push_front(RefusedRename { part, to, replaced, thread, was_opened: false, may_be_copied });
         refused.truncate(REFUSALS_MAX);
     }
 
     pub fn note_open(&self, ino: Ino) {
         for refused in self.refused_renames.0.borrow_mut().iter_mut() {
+            refused.may_be_copied |= refused.part == ino;
             refused.was_opened |=
                 (refused.part, refused.thread) == (ino, self.thread()) && refused.thread != 0;
         }
@@ -125,9 +130,10 @@ impl Changes {
         Ok(())
     }
 
-    /// The files that have been refused this name here, and still would be.
+    /// The files that have been refused this name here, still would be, and may have been copied.
     pub async fn parts_refused(&self, dir: Ino, name: &[u8]) -> Vec<Ino> {
-        let wanted_it = |it: &&RefusedRename| (it.to.0, it.to.1.as_bytes()) == (dir, name);
+        let wanted_it =
+            |it: &&RefusedRename| it.may_be_copied && (it.to.0, it.to.1.as_bytes()) == (dir, name);
         let refused = Vec::from_iter(
             self.refused_renames
                 .0

@@ -1,5 +1,7 @@
 //! Telling the programs that act for a lost lock from all the others.
 
+use larkfs_base::Ino;
+
 use super::Client;
 use crate::files::User;
 use crate::session::Look;
@@ -31,7 +33,12 @@ impl Client {
         self.parts.session.may_mislead(stamp)
     }
 
-    /// Fails if that is so of a lock for which the caller acts. It waits while such a lock is in doubt.
+    /// Whether the file has a lock here that is lost or in doubt.
+    pub fn has_unsure_lock_on(&self, ino: Ino) -> bool {
+        self.parts.session.has_unsure_lock_on(ino)
+    }
+
+    /// Fails if such a change may have come after the loss of a lock for which the caller acts. It waits while such a lock is in doubt.
     pub async fn check_sight(&self, stamp: u64) -> Result<()> {
         self.parts.session.check_sight(self.user(), stamp).await
     }

@@ -7,7 +7,7 @@
 use std::collections::BTreeSet;
 use std::rc::Rc;
 
-use larkfs_base::LeaseId;
+use larkfs_base::{Ino, LeaseId};
 use larkfs_meta::{Answer, Done, LockOwner};
 
 use super::calls::answer_without_manager;
@@ -105,6 +105,10 @@ impl Session {
 
     pub fn may_mislead(&self, stamp: u64) -> bool {
         self.has_unsure_lock(|_, holding| holding.stamp < stamp)
+    }
+
+    pub fn has_unsure_lock_on(&self, ino: Ino) -> bool {
+        self.has_unsure_lock(|file, _| file.ino == ino)
     }
 
     pub async fn check_sight(&self, user: User, stamp: u64) -> Result<()> {
