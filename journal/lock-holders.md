@@ -61,10 +61,7 @@ One form could be cured: the holder could *open* a changed file after the loss, 
 - A child that was sent a stranger's descriptor can map it, store, and unmap it while the node is away. Nothing is then left to read. To count every store on the machine as the holder's would drop other jobs' work.
 - An orphan's untouched mapping could be found there, but only by reading the maps of every program that calls, and of its ancestors. That takes `mmap_lock`, which `munmap` holds in `fuse_vma_close` while it waits for the very write-back that is being judged.
   A time limit would have to count that stranger as a holder, and drop its stores. The reader can also make the last `mmput`, so that an exit does not wait for its stores (L41). Both would lose innocent programs' data more often than such an orphan exists.
-- **Wrong guess.** We took that orphan for a limit too, since a lock with no descriptor is also what a holder's exit looks like. A second reading showed that the two can be told apart, without any maps (`fs/session/unseen_heirs.rs`).
-  While a lock is lost or in doubt, all processes are searched for its descriptor, at most twice a second, and beginning with its taker and opener, where the search mostly ends. If two searches 100 ms apart find none, no process was exiting in both,
-  no `FLUSH` is under way, and no `RELEASE` has come after a catch-up, then something else keeps it. Every program of its user then counts as a holder.
-  While some process is stuck in its exit, nothing is concluded. To wait for it could be a deadlock, since its `FLUSH` may be waiting for this very verdict, and to count it would fail other jobs whenever a holder is killed on an absent node.
+- That no process has the descriptor proves no mapping: it is also so while a holder exits, which is what most do next.
 
 ## What is left
 - Two programs' unsaved writes to one file share their batches, and are dropped together (L26).
@@ -75,3 +72,8 @@ One form could be cured: the holder could *open* a changed file after the loss, 
 
 ## The locked file itself still opens
 Refusing a holder's `open` of a changed file broke two scenarios, in which programs open the locked file again to ask for its lock. That refusal hid nothing, since the lock's descriptor can be mapped anyway. It now applies only to other files.
+
+## The orphan that keeps a lock by a mapping is an open bug (N330)
+It is no limit: a lock that no process has a descriptor of can be told from a holder's exit. `5e4670be` did that, by two searches of all processes 100 ms apart, and then counted every program of that user as a holder.
+That cured the orphan in 20 runs of 20. But it failed the user's unrelated jobs, which the promises forbid: in `holders_that_are_hard_to_find_change_nothing_after_a_restart`, a stranger's `flock` and `mkdir` gave `EIO`. So it was taken out.
+Left to try: count only that user's orphans, and only if the lock's taker has ended.

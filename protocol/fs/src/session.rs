@@ -40,7 +40,6 @@ mod size_notices;
 mod sweep;
 mod token_map;
 mod tokens;
-mod unseen_heirs;
 mod uses;
 
 use std::cell::{Cell, OnceCell, RefCell};

@@ -414,7 +414,6 @@ impl Vfs {
     /// Comes with each `close`. Also lets go of the `fcntl` locks that `lock_owner` has on the file.
     pub async fn flush(&self, origin: Origin, vnode: Vnode, fh: Fh, lock_owner: u64) -> Result<()> {
         let Some(pages) = self.pages.of(vnode).filter(|_| origin.errand.is_none()) else { return Ok(()) };
-        let _closing = self.client.note_closing(fh.handle());
         self.note_close(&pages, fh);
         pages.writing.closes.note(fh, origin.thread);
         pages.writing.contest.end();

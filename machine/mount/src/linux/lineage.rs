@@ -5,7 +5,7 @@ use std::os::fd::{AsFd, AsRawFd, OwnedFd};
 use std::{fs, io, mem};
 
 use larkfs_base::Ino;
-use larkfs_fs::{DescriptorSearch, Descriptors, Handle, Lineage};
+use larkfs_fs::{Handle, Lineage};
 use rustix::fs::{AtFlags, CWD, StatxFlags, statx};
 use rustix::io::Errno;
 use rustix::process::{Pid, PidfdFlags, PidfdGetfdFlags, pidfd_getfd, pidfd_open};
@@ -20,19 +20,13 @@ struct Process {
     session: u32,
     /// Its descriptors have left its table, and are being closed.
     is_exiting: bool,
-    is_zombie: bool,
 }
 
 impl Process {
     fn of(thread: u32) -> Option<Process> {
         let fields = stat_fields(thread)?;
         let field = |index: usize| fields.get(index)?.parse::<u32>().ok();
-        Some(Process {
-            parent: field(1)?,
-            session: field(3)?,
-            is_exiting: field(6)? & PF_EXITING != 0,
-            is_zombie: fields.first()? == "Z",
-        })
+        Some(Process { parent: field(1)?, session: field(3)?, is_exiting: field(6)? & PF_EXITING != 0 })
     }
 
     /// Its present parent then says nothing of what it has inherited.
@@ -43,7 +37,8 @@ impl Process {
 
 /// `close` is given each copy of a descriptor that has been taken.
 pub fn of(mut thread: u32, files: &[Ino], close: impl Fn(OwnedFd)) -> Option<Lineage> {
-    let sought = identities(files)?;
+    let (device, _) = identity(CWD, ".").ok()?;
+    let sought = BTreeSet::from_iter(files.iter().map(|it| (device, it.number())));
     let (mut lineage, mut id) = (Lineage { is_whole: true, ..Lineage::default() }, process_of(thread)?);
     while id != 0 {
         let found = handles_in(id, thread, &sought, &close);
@@ -62,32 +57,7 @@ pub fn of(mut thread: u32, files: &[Ino], close: impl Fn(OwnedFd)) -> Option<Lin
     Some(lineage)
 }
 
-/// It passes over the node itself, and over those that it may not look into.
-pub fn search(
-    DescriptorSearch { handles, likely }: &DescriptorSearch,
-    close: impl Fn(OwnedFd),
-) -> Option<Descriptors> {
-    let (sought, mut found) = (identities(handles.values())?, Descriptors::default());
-    let all = fs::read_dir("/proc").ok()?.filter_map(|it| it.ok()?.file_name().to_str()?.parse().ok());
-    for id in likely.iter().filter_map(|&it| process_of(it)).chain(all).filter(|&it| it != std::process::id())
-    {
-        let its = handles_in(id, id, &sought, &close).unwrap_or_default();
-        found.handles.extend(its.into_iter().filter(|it| handles.contains_key(it)));
-        if found.handles.len() == handles.len() {
-            break;
-        }
-        // Only now, since it may have begun to exit meanwhile.
-        found.exiting.extend(Process::of(id).filter(|it| it.is_exiting && !it.is_zombie).map(|_| id));
-    }
-    Some(found)
-}
-
 type Identity = ((u32, u32), u64);
-
-fn identities<'a>(files: impl IntoIterator<Item = &'a Ino>) -> Option<BTreeSet<Identity>> {
-    let (device, _) = identity(CWD, ".").ok()?;
-    Some(files.into_iter().map(|it| (device, it.number())).collect())
-}
 
 /// It sends no request to any file system's server.
 fn identity(dir: impl AsFd, path: impl rustix::path::Arg) -> rustix::io::Result<Identity> {

@@ -21,13 +21,6 @@ impl Client {
         }
     }
 
-    /// Until the result is dropped, a descriptor of the handle is being closed.
-    pub fn note_closing(&self, handle: Handle) -> Option<impl Drop + use<>> {
-        let opened = self.parts.files.opened(handle).ok()?;
-        opened.closes_under_way.update(|count| count + 1);
-        Some(scopeguard::guard(opened, |it| it.closes_under_way.update(|count| count - 1)))
-    }
-
     /// Whether a change with this [stamp](larkfs_meta::Stamps) may have come after the loss of any lock here.
     pub fn may_mislead(&self, stamp: u64) -> bool {
         self.parts.session.may_mislead(stamp)

@@ -13,12 +13,11 @@ use larkfs_base::{Ino, Instant};
 use larkfs_host::Host;
 use larkfs_meta::LockFamily;
 
-use super::unseen_heirs::UnseenHeirs;
 use crate::files::{File, Holding, OpenFiles, User};
 use crate::{Handle, Kernel, Lineage};
 
-pub(super) const RECENT: Duration = Duration::from_millis(500);
-pub(super) const KEPT_FOR: Duration = Duration::from_secs(10);
+const RECENT: Duration = Duration::from_millis(500);
+const KEPT_FOR: Duration = Duration::from_secs(10);
 
 /// How old a look at a program may be. It can be sent a lock's descriptor at any time.
 #[derive(Clone, Copy)]
@@ -38,7 +37,6 @@ pub(super) struct Lineages {
     kernel: Rc<dyn Kernel>,
     files: OpenFiles,
     by_thread: RefCell<BTreeMap<u32, Seen>>,
-    pub unseen_heirs: UnseenHeirs,
 }
 
 struct Seen {
@@ -50,8 +48,8 @@ struct Seen {
 
 impl Lineages {
     pub fn new(host: &Host, kernel: &Rc<dyn Kernel>, files: &OpenFiles) -> Lineages {
-        let (by_thread, unseen_heirs) = (RefCell::default(), UnseenHeirs::new(host, kernel, files));
-        Lineages { host: host.clone(), kernel: kernel.clone(), files: files.clone(), by_thread, unseen_heirs }
+        let by_thread = RefCell::default();
+        Lineages { host: host.clone(), kernel: kernel.clone(), files: files.clone(), by_thread }
     }
 
     /// Finds out what [`Lineages::acts_for`] needs to know. Returns false if it knew that already.
@@ -132,8 +130,7 @@ impl Lineages {
                 }
             }
         }
-        (own.is_whole && !self.unseen_heirs.keep(holding.handle) && lockers().all(|it| it != 0))
-            .then_some(false)
+        (own.is_whole && lockers().all(|it| it != 0)).then_some(false)
     }
 
     fn handles_of(&self, ino: Option<Ino>) -> BTreeSet<Handle> {

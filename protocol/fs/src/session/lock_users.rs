@@ -63,20 +63,13 @@ impl Session {
         }
         let users = users.into_iter().collect();
         // Further locks may have fallen into doubt meanwhile.
-        while Box::pin(self.look_for_unseen_heirs(look)).await
-            | Box::pin(self.0.lineages.look_into(&users, &self.unsure_locks(), look)).await
-        {
+        while Box::pin(self.0.lineages.look_into(&users, &self.unsure_locks(), look)).await {
             look = Look::Any;
         }
     }
 
-    async fn look_for_unseen_heirs(&self, look: Look) -> bool {
-        self.0.lineages.unseen_heirs.look_for(&self.unsure_locks(), look).await
-    }
-
     /// The same for every lock, and for all who have unsaved writes or could make some, before writes are dropped.
     pub async fn look_into_writers(&self) {
-        Box::pin(self.look_for_unseen_heirs(Look::Recent)).await;
         let (mut locks, mut users) = (Vec::new(), BTreeSet::new());
         for file in self.0.files.all() {
             locks.extend(file.locks.borrow().all().map(|(_, it)| (file.clone(), it.clone())));

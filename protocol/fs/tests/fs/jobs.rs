@@ -29,13 +29,12 @@ struct Desk {
     world: World,
     ws: Vec<Workstation>,
     lock_file: Ino,
-    locked: Handle,
 }
 
 impl Desk {
     fn new(seed: u64) -> Desk {
         let (world, ws) = cluster(seed, 5);
-        let desk = Desk { lock_file: ws[0].save(ROOT, "lock", "old".into()), locked: Handle(0), world, ws };
+        let desk = Desk { lock_file: ws[0].save(ROOT, "lock", "old".into()), world, ws };
         let locked = desk.lock(HOLDER, desk.lock_file);
         let lineage = |processes: &[u32], handles: &[Handle], is_whole| {
             (processes[0], Lineage { processes: processes.into(), handles: handles.into(), is_whole })
@@ -48,7 +47,7 @@ impl Desk {
             lineage(&[HIDDEN, SHELL], &[], false),
             lineage(&[OTHER_JOB, SHELL], &[], true),
         ]);
-        Desk { locked, ..desk }
+        desk
     }
 
     fn run<T: 'static>(&self, thread: u32, calls: impl AsyncFnOnce(Client) -> T + 'static) -> T {
@@ -166,31 +165,5 @@ fn only_they_are_kept_from_seeing_what_has_changed_since_and_nothing_else() {
             desk.run(thread, async move |fs| fs.check_sight(fs.getattr(ino).await?.stamps.contents).await)
         };
         assert_eq!([look(changed), look(same)], [fate, Ok(())], "thread {thread}");
-    }
-}
-
-/// N212. Any job of the user may have the mapping that keeps it.
-#[test]
-fn a_lock_with_no_descriptor_stops_all_its_users_jobs_unless_its_last_one_may_be_closing() {
-    for (has_descriptor, has_exiter, is_closing, fate) in [
-        (false, false, false, LOST),
-        (true, false, false, Ok(())),
-        (false, true, false, Ok(())),
-        (false, false, true, Ok(())),
-    ] {
-        let desk = Desk::new(7);
-        let handles = has_descriptor.then_some(desk.locked).into_iter().collect();
-        let exiting = has_exiter.then_some(HEIR).into_iter().collect();
-        desk.ws[4].kernel.descriptors.replace(Some(larkfs_fs::Descriptors { handles, exiting }));
-        let _closing = is_closing.then(|| desk.ws[4].node.fs().note_closing(desk.locked));
-        let ino = desk.file_of(OTHER_JOB);
-        let handle = desk.run(OTHER_JOB, async move |fs| open_with_token(&fs, ino).await);
-        desk.write(OTHER_JOB, handle).unwrap();
-        desk.lose_lock(|| ());
-        desk.assert_fate(ino, handle, fate);
-        assert_eq!(
-            desk.run(OTHER_JOB, async |fs| fs.make(ROOT, b"new", new(Kind::Directory)).await.map(drop)),
-            fate
-        );
     }
 }

@@ -53,7 +53,6 @@ pub struct KeepingKernel {
     pub writing_until: Cell<Instant>,
     /// By thread. Any other cannot be seen.
     pub lineages: RefCell<BTreeMap<u32, Lineage>>,
-    pub descriptors: RefCell<Option<larkfs_fs::Descriptors>>,
 }
 
 impl KeepingKernel {
@@ -70,7 +69,6 @@ impl KeepingKernel {
             growing_until,
             writing_until,
             lineages: RefCell::default(),
-            descriptors: RefCell::default(),
         }
     }
 
@@ -146,13 +144,6 @@ impl Kernel for KeepingKernel {
     fn lineage(&self, thread: u32, _: Vec<Ino>) -> LocalBoxFuture<'static, Option<Lineage>> {
         let lineage = self.lineages.borrow().get(&thread).cloned();
         self.host.sleep(FORGETTING_TIME).map(|()| lineage).boxed_local()
-    }
-
-    fn descriptors(
-        &self,
-        _: larkfs_fs::DescriptorSearch,
-    ) -> LocalBoxFuture<'static, Option<larkfs_fs::Descriptors>> {
-        std::future::ready(self.descriptors.borrow().clone()).boxed_local()
     }
 
     fn finish_append(&self, ino: Ino) -> Forgetting {
