@@ -199,5 +199,6 @@ Its code has been deleted. These entries still say much about Linux.
 - [refused-change.md](refused-change.md): What was picked from the change that CI refused, and the cause of each test that had failed.
 - [renamed-tests.md](renamed-tests.md): The former names of tests that could be read only after their neighbours.
 - [changes-up-to-ea180212.md](changes-up-to-ea180212.md): The full changelog of that commit.
+- [unfinished-speed.md](unfinished-speed.md): Changes for saves, packs and scale that are built but not checked, with their commits and figures.
 - [lab.md](lab.md): A router namespace gives 1,000 nodes capped links on one host, and the benchmark reports even if a mount hangs.
 - [cost-of-the-fixes.md](cost-of-the-fixes.md): The peak and the programs' benchmark, with 0.2.0 and with the fixes since.

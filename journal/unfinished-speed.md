@@ -1,0 +1,19 @@
+# Speed and scale work that is built, and not yet in the product
+
+## The problem
+These changes were written and partly measured. None has had the simulator's seeds, the real cases and the drills, and several shift every simulated history.
+The changes that were merged just before them broke five real tests, although their own tests had passed. So these are kept in main's history, by a merge that takes none of their files.
+To go on with one, cherry-pick its commits. Each series but the last has its own journal entry among them.
+
+| Change | Commits | Its own gain | What it lacks |
+|---|---|---|---|
+| A save does not wait for a dead machine that had listed, read or managed (K49) | `8a8d3ad7`, `02bcd8ba` | Simulated, one run each: 1,804 ms to 4.6 and 4.2; for a manager, 1,806 to 577. The target is 300. | Seeds, drills and real cases. |
+| A late fragment goes to a member that the stripe left out | `10115e64`, `cdaa0d42` | Simulated: a silent death adds under 75 ms. | The suites of `node`, `fs` and `kernel`, and a real figure. |
+| Control packets are marked | `ede5dd2b` | Not measured. | Its test has never run. |
+| Chunks by the link's speed, several receivers, checksums outside the lock | `011a58b6` to `c9358495`; trials in `d815ae16` | One stream: 1,608 to 2,475 MB/s. An overloaded peak: 7.5–9.5 to 6.7–7.3 s a GB, with a tenth less saved. A wider window raised the save p99 by 25 to 55%, and was rejected. | Seeds, faults and mixed versions. It was measured on the load that it was tuned on. |
+| The write-back twin | `0451535a` to `7843b29c` | Not measured. | It has run only in the model, and has known losses: a restart, a second opener's mapping, scattered writes, and `RWF_APPEND`. |
+| A shared log's last page is evicted first (N182) | `869582ba` | In the model, 228–502 appends in 10 s to about 660. | Real cases. |
+| No spinning on busy cores | `c6d1a7c4`, a trial | 50 MB in calls of 4 KiB: 818, 1,128 and 691 ms to 622, 573 and 488, mixed with one other change. | A rule for when to spin. |
+| Planning after a loss | `73f5d3af` | 135 ms to 12 at 2,000 nodes, with the same plans. | Seeds. |
+| Ten shards share their replicas; status counts the spare machines | `322bbf3a` to `514406e6`; a coder for four parities in `4ab02274` | With 2% of 2,000 stores off, some shard has no majority in 5.5% of draws, where it was 43%. Data is no more available than before. | Seeds with faults, and an upgrade. |
+| A storm of lookups fetches a listing's further pages | `f37ada85` | 3,000 layers take 67 calls. An earlier form took the slowest of nine readers from 3.5–5.7 s to 2.4–3.5. | The whole suite. |
