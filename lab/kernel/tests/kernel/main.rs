@@ -23,4 +23,5 @@ mod strays;
 mod stress;
 mod synchronous;
 mod turns;
+mod twins;
 mod writes;
