@@ -104,7 +104,7 @@ Now only the turn itself is passed (`manager/write_tokens.rs`). The first guess 
 - **A recall does without the lock** if that stays in unknown hands for 250 ms while a write-back or a fill here is stuck. Linux does not say what the holder waits for. A cached write that stands still just then can be seen, and not seen again until it goes on (N177).
 - **A thread that stands still with the lock** now holds up other machines for as long as it does, if its machine has the file open `O_RDWR` (S2).
 - **A shared log is slow beside followers on its writers' machines (N182).** Linux drops the last page before a direct append, whoever holds it, and the size must then wait 100 ms for such a reader (W15). Only a page that was evicted first spares that.
-  Four writers made 360 appends in 20 s, the longest in 0.63 s. That was one run of a debug build on a crowded host. Before, they made 12.
+  Four writers made 360 appends in 20 s, the longest in 0.63 s. That was one run of a debug build on a crowded host. Before, they made 12. [shared-logs.md](shared-logs.md) has the later cures.
 - **A killed program stays in the lock's line (N181).** `fuse_fsync`, `fuse_cache_write_iter` and `fuse_dio_lock` call `inode_lock`, which no signal ends. The holder's call cannot be made to start again, since `fuse_dev_do_write` refuses `ERESTARTSYS`.
   That proves it for a holder that must wait: `fsync`, a synchronous write, a truncation. Not tried: answering a plain buffered write before it has its token.
 

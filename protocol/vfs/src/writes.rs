@@ -178,6 +178,7 @@ impl Vfs {
             pages.writing.former_ends.lowest().unwrap_or(u64::MAX).min(*self.kernel_sizes(vnode).start());
         let (mut stale, mut _overwriting) = (is_cached.then(|| offset.min(old_end)..aim.end), None);
         let (mut growing, mut overtaken, mut must_be_announced) = (None, None, false);
+        let mut is_direct_append = false;
         let written: Result<()> = async {
             let vet = is_cached.then(|| pages.writing.cuts.vet(offset));
             let (data, _share) = self.admit(origin.uid, data).await?;
@@ -254,7 +255,8 @@ impl Vfs {
                 false => Saving::Later,
             };
             let is_at_end = start == self.client.size(vnode.ino());
-            let _appending = (flags.direct && place == Place::End).then(|| pages.padding.begin_append());
+            is_direct_append = flags.direct && place == Place::End;
+            let _appending = is_direct_append.then(|| pages.padding.begin_append());
             let may_be_first = may_go_on && (is_at_end || saving == Saving::WithNext);
             // Its call has not been looked at, since `RWF_APPEND` makes no difference to where it lands.
             let is_in_doubt = flags.direct && place != Place::End && is_at_end && len >= REQUEST_PAGES_MIN;
@@ -294,7 +296,7 @@ impl Vfs {
             written.is_ok() && self.is_too_long(&pages) && Box::pin(self.lower_amid_write(&pages)).await;
         let is_in_pages = stale.is_none() && !has_lowered;
         if let Some(stale) = stale.or(pages.may_have_refilled(&aim).then(|| aim.clone())) {
-            self.forget_pages(&pages, stale, grows).await;
+            self.forget_pages(&pages, stale, grows || is_direct_append).await;
         } else if grows {
             pages.padding.note_cached_growth(origin.thread, &aim).await;
         }
@@ -311,7 +313,7 @@ impl Vfs {
         }
         ScopeGuard::into_inner(unanswered);
         written?;
-        pages.writing.followers.note_write();
+        pages.writing.followers.note_write(self.host.now());
         self.note_growth(vnode, aim.end);
         drop(growing);
         if must_be_announced {
@@ -319,6 +321,9 @@ impl Vfs {
         }
         if let Some(may_go_on) = overtaken {
             Box::pin(self.reach_own_append(&pages, may_go_on)).await;
+        }
+        if is_direct_append && pages.is_being_read() && !pages.writing.pauses.is_unfinished.get() {
+            Box::pin(self.let_followers_by(&pages, &aim)).await;
         }
         Ok(())
     }

@@ -4,6 +4,7 @@ mod appends;
 mod caching;
 mod cluster;
 mod ends;
+mod followers;
 mod handles;
 mod holes;
 mod loads;
