@@ -1844,8 +1844,3 @@ Still looser, and not mended: the users of `lab/check` and `storm.py`; the excus
 ## The model's errands at the end of a test
 `lab/kernel` panicked if anybody polled an errand whose task had gone. That also happened while a finished test's world was dropped (seed 202 of `machines_that_resize_one_file_with_no_lock_fail_no_call`).
 It now panics only for an errand that was killed with its node, which is what the check is for. Verdict: unjudged.
-
-## A real `.snapshot`
-| Test | Change | Verdict |
-|---|---|---|
-| `forged_snapshot_is_found_afterwards.py` | It followed a step by hand, which is gone. The history must now show with no step, for a directory and a link, and what was stored must be within reach. | Unjudged |
