@@ -3,8 +3,13 @@
 //! Each returns the next step from the map that it is given, and nothing once there is none worth taking.
 //! Duties stay where they are unless there is a reason to move them.
 
+#[cfg(test)]
+mod crew_tests;
+mod crews;
 pub mod groups;
 pub mod margins;
+#[cfg(test)]
+mod odds;
 pub mod seats;
 pub mod shards;
 mod spread;

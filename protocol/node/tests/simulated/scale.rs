@@ -1,8 +1,11 @@
 //! The target size.
 
-use larkfs_base::MIB;
+use std::collections::BTreeSet;
 
-use crate::studio::{Studio, seconds};
+use larkfs_base::{MIB, NodeId};
+
+use crate::lost_data::Project;
+use crate::studio::{LOST_AFTER, Studio, seconds};
 
 const NODES: usize = 1000;
 
@@ -51,4 +54,34 @@ fn a_thousand_nodes_join_outlive_their_chair_and_start_again_after_a_power_cut()
     let taken = studio.wait_until_ok(7, seconds(60.0));
     println!("ok {taken:?} after the power came back");
     studio.assert_holds(3, "second", MIB);
+}
+
+fn voter_sets(studio: &Studio) -> BTreeSet<BTreeSet<NodeId>> {
+    studio.map(0).shards.iter().map(|shard| shard.replicas.iter().map(|it| it.node).collect()).collect()
+}
+
+#[test]
+fn shards_gather_in_crews_at_a_hundred_stores_and_keep_their_files_as_a_crew_loses_three_machines() {
+    let mut project = Project::save(3, 96, &[100; 200]);
+    (0..8).for_each(|_| drop(project.studio.add()));
+    let studio = &project.studio;
+    // One dies while the shards are on their way.
+    assert!(studio.run_until(seconds(30.0), || voter_sets(studio).len() < 350));
+    studio.lose_power(50);
+    project.write(1, "meanwhile", MIB);
+    studio.restart(50);
+    println!("gathered after {:?}", studio.wait_until_ok(0, seconds(120.0)));
+    assert_eq!(voter_sets(studio).len(), studio.map(0).shards.len() / 10);
+
+    let crew = voter_sets(studio).into_iter().find(|crew| !crew.contains(&studio.id(0))).unwrap();
+    let crew = Vec::from_iter(crew.into_iter().map(|node| studio.index_of(node)));
+    for leaving in [&crew[..2], &crew[2..3]] {
+        leaving.iter().for_each(|&index| studio.lose_power(index));
+        studio.run_for(LOST_AFTER + seconds(5.0));
+        studio.wait_until_ok(0, seconds(120.0));
+        assert_eq!(voter_sets(studio).len(), studio.map(0).shards.len() / 10);
+    }
+    assert_eq!(studio.count("council_leases_lost"), 0);
+    project.files.push(("meanwhile".into(), MIB));
+    assert_eq!(project.failing_reads(), [].into());
 }
