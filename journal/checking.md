@@ -1834,7 +1834,7 @@ Still looser, and not mended: the users of `lab/check` and `storm.py`; the excus
 | Test | Change | Verdict |
 |---|---|---|
 | `two_futures_of_one_shard_share_no_inode_number_whatever_is_drawn`, an expected failure | Replaced by `nothing_of_one_future_of_a_shard_means_an_inode_of_another_whatever_is_drawn` and `generations.rs`. With the same draws the numbers still coincide, and no name may lead to the other future's inode. | As strict, for what users are promised. The numbers were only a means. |
-| `a_cold_start_takes_no_garbage_for_live_data` | With another history, the cleaner took too much garbage in seed 19, before any fault, and the test's own precondition failed. It now takes the first four seeds that meet that precondition. No other check has changed. | Accepted in part. The four seeds were picked since they showed a double count, and nobody has shown that today's do. |
+| `a_cold_start_takes_no_garbage_for_live_data` | With another history, the cleaner took too much garbage in seed 19, before any fault, and the test's own precondition failed. It now takes the first four seeds that meet that precondition. No other check has changed. | Accepted in part. The four seeds were picked since they showed a double count, and nobody has shown that today's do. Its author then undid that fix, and the test failed in its first seed. |
 
 ## An open beside a lost lock (N373)
 | Test | Change | Verdict |

@@ -3,6 +3,7 @@
 use std::collections::{BTreeMap, BTreeSet};
 use std::net::SocketAddr;
 
+use larkfs_base::codec::Since;
 use larkfs_base::{NodeId, ShardId};
 use larkfs_map::{ClusterMap, Readability, Space, Standing, Verification};
 use serde::{Deserialize, Serialize};
@@ -44,6 +45,9 @@ pub struct Health {
     pub is_redundant: bool,
     /// False while the managers are finding out whether data was lost.
     pub is_verified: bool,
+    /// How many more nodes may fail with every file still usable, if that is known.
+    #[serde(with = "Since::<8>")]
+    pub failures_tolerated: Option<usize>,
 }
 
 /// What the nodes' reports say of the work that the map has given them.
@@ -344,8 +348,13 @@ impl Health {
 
     /// As much as the map alone shows.
     pub(crate) fn of_map(map: &ClusterMap) -> Health {
-        let mut health =
-            Health { verdict: Verdict::Ok, concerns: Vec::new(), is_redundant: true, is_verified: true };
+        let mut health = Health {
+            verdict: Verdict::Ok,
+            concerns: Vec::new(),
+            is_redundant: true,
+            is_verified: true,
+            failures_tolerated: None,
+        };
         if map.shards.is_empty() || map.groups.is_empty() {
             let joined = map.stores().count();
             let but_caches = if joined < map.members.len() { " that are not caches" } else { "" };

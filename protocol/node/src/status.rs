@@ -21,7 +21,7 @@ pub struct Status {
     pub caches_off: usize,
     /// Nodes that are down, and that nothing depends on because all that they held has been rebuilt elsewhere.
     pub nodes_replaced: usize,
-    /// How many nodes may fail at once with every file still usable. Only a cluster that is `ok` knows.
+    /// How many more nodes may fail at once with every file still usable. While fragments are being rebuilt, only a zero is known.
     pub failures_tolerated: Option<usize>,
     pub cluster: String,
     pub node: NodeId,
@@ -112,7 +112,9 @@ impl Status {
             caches_up,
             caches_off,
             nodes_replaced,
-            failures_tolerated: (health.verdict == Verdict::Ok).then(|| map.failures_tolerated()),
+            failures_tolerated: (health.verdict == Verdict::Ok)
+                .then(|| map.failures_tolerated())
+                .or(health.failures_tolerated),
             cluster: map.cluster.to_string(),
             node: view.me(),
             map_version: map.version,

@@ -69,7 +69,12 @@ fn describe(Report { status, surveyed }: &Report) -> String {
     lines.extend(status.concerns.iter().map(|concern| format!("         {concern}")));
     lines.push(format!("data     {data}"));
     let staleness = if status.health == Verdict::Isolated { ", when last heard" } else { "" };
-    let spare = status.failures_tolerated.map_or(String::new(), |it| format!(", and any {it} may fail"));
+    let spare = match status.failures_tolerated {
+        None => String::new(),
+        Some(0) => ", and some of those cannot be spared".into(),
+        Some(count) if status.nodes_up < status.nodes => format!(", and any {count} more may fail"),
+        Some(count) => format!(", and any {count} may fail"),
+    };
     lines.push(format!("nodes    {} of {} up{staleness}{spare}", status.nodes_up, status.nodes));
     if status.caches_up + status.caches_off > 0 {
         lines.push(format!(

@@ -317,6 +317,9 @@ impl Chair {
                     health.raise(Verdict::Degraded, concern);
                 }
             }
+            if health.verdict <= Verdict::Full {
+                health.failures_tolerated = self.failures_tolerated(&draft, &progress);
+            }
             health.concerns.extend(self.outlook(&map, now));
             if let older @ [_, ..] = &draft.awaited_for_upgrade()[..] {
                 let concern = "an upgrade is under way, and can be undone until these have it too";

@@ -8,10 +8,11 @@
 use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
-use larkfs_base::{Instant, LeaseId, NodeId};
+use larkfs_base::{Instant, LeaseId, Level, NodeId};
 use larkfs_map::{ClusterMap, LeaseState, Standing};
 
 use super::Chair;
+use crate::health::Progress;
 use crate::health::names;
 use crate::ledger::{Dossier, Draft, Succession};
 use crate::placement::margins::{Margin, obstacle};
@@ -120,7 +121,7 @@ impl Chair {
             return Err(describe(map, &margin, &leaving, &others));
         }
         if leaving.iter().any(|&node| map.holds_lease(node)) {
-            self.check_map_is_true(draft, now - turns.last_return.1)?;
+            self.check_map_is_true(draft, &self.progress(draft), now - turns.last_return.1)?;
         }
         leaving.into_iter().for_each(|node| turns.grant(draft, node, now));
         Ok(())
@@ -138,15 +139,31 @@ impl Chair {
         Ok(())
     }
 
+    /// For a cluster in which every file is usable. `None` while the map may show more than the disks have.
+    pub(super) fn failures_tolerated(&self, draft: &Draft, progress: &Progress) -> Option<usize> {
+        let (map, now) = (draft.map(), self.local.host().now());
+        let since_last_return = now - self.turns.borrow().last_return.1;
+        let is_map_true = || {
+            self.silent_stores(map, now).is_empty()
+                && self.check_map_is_true(draft, progress, since_last_return).is_ok()
+        };
+        Some(map.failures_tolerated()).filter(|&count| map.allows(Level(8)) && (count == 0 || is_map_true()))
+    }
+
     /// The margins are those of the map, so all that it shows must be true of the disks.
-    fn check_map_is_true(&self, draft: &Draft, since_last_return: Duration) -> Result<(), String> {
+    fn check_map_is_true(
+        &self,
+        draft: &Draft,
+        progress: &Progress,
+        since_last_return: Duration,
+    ) -> Result<(), String> {
         if since_last_return < RETURN_TIME {
             return Err("wait a few seconds, for a store that has just come back to catch up".into());
         }
         if *draft.succession() != Succession::Complete || !self.leader.is_settled() {
             return Err("wait for the council to finish changing its seats".into());
         }
-        if let Some(work) = self.progress(draft).unfinished_work(draft.map()) {
+        if let Some(work) = progress.unfinished_work(draft.map()) {
             return Err(format!("wait for {work}"));
         }
         Ok(())
