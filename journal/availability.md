@@ -101,3 +101,11 @@ An incremental plan, or another thread, is not needed at 2,000 nodes. At 5,000 t
 ## Status
 It gave the number of machines that may fail only when it was `ok`. Now the chair gives it whenever it would also trust the map to grant a [turn](turns.md). A report does not say which fragments are missing, so during a rebuild only a zero is known.
 The format, at level 8: `Health.failures_tolerated`.
+
+## Begun: the code of 12+4
+`Layout::wide` and the coder's four Cauchy rows exist, and a test rebuilds every loss of four fragments at every width. No writer makes such a stripe yet. Still to do, in order:
+1. The self-test of the processor, and the places in `cache` and `store/census.rs` that assume two parities.
+2. Groups of 16 slots, and writers that use them from 100 stores on, with room reckoned at their cost.
+3. The cleaner's rewriting of old segments, and each group's floor of parity.
+
+`cargo run --release -p larkfs-stripe --example speed` times both codes. It has not been run.

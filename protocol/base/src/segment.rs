@@ -8,6 +8,8 @@ use crate::{GroupId, LeaseId, MIB, ShardId};
 
 pub const SEGMENT_BYTES_MAX: usize = 8 * MIB;
 pub const PARITY_FRAGMENTS: usize = 2;
+/// Of a [wide](Layout::wide) stripe.
+pub const WIDE_PARITY_FRAGMENTS: usize = 4;
 
 /// Names a segment. One node's ids rise in the order in which it makes them, across its leases.
 #[derive(Debug, Clone, Copy, Default, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
@@ -38,15 +40,28 @@ impl fmt::Display for SegmentId {
 pub struct Layout {
     slots: u16,
     first: u8,
+    is_wide: bool,
 }
 
 impl Layout {
     pub const SLOTS_MAX: usize = u16::BITS as usize;
+    /// Stored beside `first`, where a release before level 8 refuses it.
+    const WIDE_BIT: u8 = 0x80;
 
     /// `slots` is a bit mask, and the ring starts at slot `first`. `None` if that is no stripe.
     pub fn new(slots: u16, first: u8) -> Option<Layout> {
         let valid = slots.count_ones() as usize > PARITY_FRAGMENTS && usize::from(first) < Self::SLOTS_MAX;
-        valid.then_some(Layout { slots, first })
+        valid.then_some(Layout { slots, first, is_wide: false })
+    }
+
+    /// The same with four parities. It takes level 8.
+    pub fn wide(slots: u16, first: u8) -> Option<Layout> {
+        let narrow = Layout::new(slots, first).filter(|it| it.fragments() > WIDE_PARITY_FRAGMENTS)?;
+        Some(Layout { is_wide: true, ..narrow })
+    }
+
+    pub fn parity_fragments(self) -> usize {
+        if self.is_wide { WIDE_PARITY_FRAGMENTS } else { PARITY_FRAGMENTS }
     }
 
     pub fn fragments(self) -> usize {
@@ -54,7 +69,7 @@ impl Layout {
     }
 
     pub fn data_fragments(self) -> usize {
-        self.fragments() - PARITY_FRAGMENTS
+        self.fragments() - self.parity_fragments()
     }
 
     /// The slot of each fragment, in the fragments' order.
@@ -74,13 +89,14 @@ impl TryFrom<(u16, u8)> for Layout {
     type Error = &'static str;
 
     fn try_from((slots, first): (u16, u8)) -> Result<Layout, Self::Error> {
-        Layout::new(slots, first).ok_or("not a stripe layout")
+        let make = if first & Layout::WIDE_BIT == 0 { Layout::new } else { Layout::wide };
+        make(slots, first & !Layout::WIDE_BIT).ok_or("not a stripe layout")
     }
 }
 
 impl From<Layout> for (u16, u8) {
     fn from(layout: Layout) -> (u16, u8) {
-        (layout.slots, layout.first)
+        (layout.slots, layout.first | if layout.is_wide { Layout::WIDE_BIT } else { 0 })
     }
 }
 

@@ -1,4 +1,4 @@
-//! Times encoding, checking and rebuilding a full 8+2 stripe on one core.
+//! Times encoding, checking and rebuilding a full stripe of 8+2, and one of 12+4, on one core.
 
 use std::hint::black_box;
 use std::time::Instant;
@@ -14,13 +14,19 @@ fn time<T>(what: &str, bytes: usize, work: impl Fn() -> T) {
 }
 
 fn main() {
+    [Layout::new(0x3ff, 0), Layout::wide(0xffff, 0)].into_iter().flatten().for_each(time_stripe);
+}
+
+fn time_stripe(layout: Layout) {
+    println!("{}+{}", layout.data_fragments(), layout.parity_fragments());
     let data: Rope = (0..8).map(|piece| Bytes::from(vec![piece + 1; MIB])).collect();
     let (id, shard, group) = Default::default();
-    let segment =
-        Segment { id, shard, group, layout: Layout::new(0x3ff, 0).unwrap(), len: data.len() as u32 };
+    let segment = Segment { id, shard, group, layout, len: data.len() as u32 };
     let all = encode(segment, &data);
     let body = all[0].clone().into_body();
     time("encode with checksums, of data", 8 * MIB, || encode(segment, &data));
-    time("check", MIB, || Blocks::from_body(all[0].fragment(), all[0].range(), &body));
-    time("rebuild with two lost, of output", MIB, || rebuild(all[0].fragment(), &all[2..]));
+    time("check", all[0].fragment().bytes(), || Blocks::from_body(all[0].fragment(), all[0].range(), &body));
+    time("rebuild with no parity to spare, of output", all[0].fragment().bytes(), || {
+        rebuild(all[0].fragment(), &all[layout.parity_fragments()..])
+    });
 }
