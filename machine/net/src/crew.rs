@@ -101,7 +101,7 @@ impl<Hear: Fn(Vec<Event>) + Clone + Send + 'static> Crew<Hear> {
         if now - self.sample_began >= SAMPLE_TIME_MIN {
             let bytes: usize = self.posts.iter().map(|post| post.sampled_bytes.swap(0, SeqCst)).sum();
             let rate = bytes as f64 / (now - mem::replace(&mut self.sample_began, now)).as_secs_f64();
-            self.set_lending((self.rule)(rate, self.is_lending));
+            self.set_lending(t!("CREW", 1) == 1 && (self.rule)(rate, self.is_lending));
         }
         let own = self.posts.iter().filter(|_| !self.is_lending);
         own.filter_map(|post| post.turn(&mut lock(&post.receiver), events)).min()
