@@ -206,6 +206,7 @@ impl Outbound {
         let Stage::Open { cipher, .. } = &mut self.stage else { return Ok(0) };
         let queue = &mut self.queues[class as usize];
         let is_long = queue.front().is_some_and(|next| is_long_chunk(class, next.parcel.message.body.len()));
+        let is_long = is_long || t!("SAVES", 0) == 1 && quantum >= 252 << 10;
         if std::mem::replace(&mut self.is_set_for_long_chunks, is_long) != is_long {
             socket::limit_unsent(&self.stream, is_long);
         }
