@@ -30,6 +30,7 @@ mod renames;
 mod repeated_recalls;
 mod rights;
 mod roll_calls;
+mod scenes;
 mod shorthand;
 mod situations;
 mod stores;
