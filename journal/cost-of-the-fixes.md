@@ -17,3 +17,17 @@ Its host was shared, so the first row says how long its cores waited for the hos
 
 The median of save p99 rose from 229 to 428 ms. But the two slow runs are those whose cores waited longest, and the two runs with like waits gave 227 and 230 ms.
 So this neither shows a cost at the peak nor rules one out. A deep `stat` and the tiled textures were slower in every run, by about 40% and 25%. Which fix costs that was not traced.
+
+## After the losses were closed
+`scripts/bench-saves killed-writer silent lone` ran three times in turn with `0b44131a`, on its trial mount, and with `df6a1148`. The machine had 32 cores, but waited for its host: 23, 89 and 187 s in the older program's runs, and 5, 532 and 294 s in the newer's. So only the first pair was quiet.
+
+| In ms | `0b44131a` | `df6a1148` | Target |
+|---|---|---|---|
+| p99 of 5 MB saves at the peak, with a writer killed | 197, 195, 236 | 178, 527, 361 | 90 |
+| Their median | 109, 110, 104 | 117, 228, 155 | |
+| p99 through a silent death | 171, 237, 325 | 189, 350, 290 | 130 |
+| Their median | 103, 108, 138 | 119, 129, 121 | |
+| One 50 MB save in calls of 4 KiB, at 10 Gbit/s | 516, 645, 601 | 635, 820, 858 | 80 |
+| In calls of 1 MiB | 78, 87, 75 | 80, 90, 79 | |
+
+Nothing has been gained. In the quiet pair, the median at the peak is 7 to 16% worse, and small calls are 23% worse. That has not been traced, and MooseFS was not run.
