@@ -29,3 +29,5 @@ very probably the same. It is not proof: a run can fail for two reasons.
 **To repeat the real conditions,** on an otherwise idle machine of 32 cores, as root, with the directory on its disk:
 
     cargo build --release --workspace && scripts/scale --nodes 1000 --cache 16MiB --dir /var/tmp/scale deaths
+
+Two later tries of that command did not get a cluster. With 46 GB free, the disk was full at the 875th node. With 75 GB, the lab panicked as it started a thread; probably 1,000 nodes and their keepers need more than Linux's default of 32,768 process ids.

@@ -763,3 +763,11 @@ So that excuse could probably go, outside the drills of upgrades. It was left, s
 Not judged: throughput, the scrub, `O_DIRECT`, databases, quotas, zones, Samba and other kernels.
 
 The fixes that came after 79fd2be7 were in none of these runs. The check has yet to be repeated on them.
+
+## After the last cures
+The same recorder ran with five new seeds: one on `df6a1148`, and four side by side on debug builds of `d2041be0`. They made 338,797 calls, and no healthy node waited over 3.3 s. Four runs were clean.
+Seed 110405, with every kind of fault, had two finds. Neither has been traced, nor tried on an earlier commit.
+
+- **N374, a loss.** Node 1 began to save 55,184 bytes over `frames/trunc11` at 3.084 s, within a fault of the kind `requeue` that lasted from 3.04 to 6.93 s. Its program was killed at 3.697 s. Node 3 saved 32,768 bytes there from 6.725 to 6.740 s, with success.
+  A snapshot at 10.0 s had the killed program's version, and so had a `stat` on node 0 at 13.7 s. P7 forbids that.
+- **N375.** A `read` from 21,280 of a file of 46,552 bytes ended at 32,768, on a node that had been struck 25 ms before.
