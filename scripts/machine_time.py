@@ -26,9 +26,10 @@ def threads(owner_of: Callable[[list[str]], str]) -> dict[str, tuple[str, int, i
 def totals() -> Counter[str]:
     ticks = Path("/proc/stat").read_text().split()[1:]
     counts = Counter({state: int(it) for state, it in zip(PROCESSOR_STATES, ticks, strict=False)})
-    for link in Path("/sys/class/net").iterdir():
-        if (link / "device").exists():
-            counts.update({way: int((link / f"statistics/{way}_bytes").read_text()) for way in ("rx", "tx")})
+    # A tunnel's bytes are counted again on the link below it, so take only the one that receives most.
+    links = [it for it in Path("/sys/class/net").glob("*/statistics") if it.parent.name != "lo"]
+    link = max(links, key=lambda it: int((it / "rx_bytes").read_text()))
+    counts.update({way: int((link / f"{way}_bytes").read_text()) for way in ("rx", "tx")})
     for disk in Path("/sys/block").iterdir():
         if (disk / "device").exists():
             stat = list(map(int, (disk / "stat").read_text().split()))
