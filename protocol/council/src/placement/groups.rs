@@ -10,7 +10,7 @@ use larkfs_base::{GroupId, Layout, NodeId, PARITY_FRAGMENTS};
 use larkfs_map::{ClusterMap, Edit, Group, Member, Slot, Standing};
 
 use super::spread::Spread;
-use super::{Absences, NODES_MIN, Scope, standing, working_count, zones};
+use super::{Absences, NODES_MIN, Scope, Workers, standing, working_count, zones};
 
 const SLOTS_PER_NODE: usize = 16;
 /// Slots beyond a full stripe, which let a writer leave out members that are down, slow or full.
@@ -47,7 +47,12 @@ pub fn plan(map: &ClusterMap, absences: &Absences, scope: Scope, holds_data: boo
     let taken = groups.iter().flat_map(|group| &group.slots).map(|slot| slot.node);
     let mut spread = Spread::new(map, capacity, (count * width).max(taken.clone().count()), taken);
 
-    groups.iter_mut().for_each(|group| mend(map, absences, &mut spread, group));
+    let workers = Workers::of(map);
+    let is_at_rest =
+        |group: &Group| group.slots.iter().all(|it| it.previous.is_none() && workers.has(it.node));
+    for group in groups.iter_mut().filter(|group| !is_at_rest(group)) {
+        mend(map, absences, &mut spread, group);
+    }
     absences.overfull.iter().for_each(|&node| unburden(map, absences, &mut spread, &mut groups, node));
     let is_grown = groups.len() == count && groups.iter().all(|group| group.slots.len() >= width);
     if scope >= Scope::Balance && (holds_data || is_grown) {
@@ -59,13 +64,17 @@ pub fn plan(map: &ClusterMap, absences: &Absences, scope: Scope, holds_data: boo
             } else {
                 &absences.full
             };
-            balance(map, absences, &mut spread, group, barred);
+            match is_at_rest(group) {
+                true => balance(&mut spread, group, barred),
+                false => drain(map, absences, &mut spread, group, barred),
+            }
         }
     }
     let is_moving = groups.iter().flat_map(|group| &group.slots).any(|slot| slot.previous.is_some());
     if scope >= Scope::Grow && spread.open_count() >= NODES_MIN && !(holds_data && is_moving) {
-        let whole = groups.iter_mut().filter(|group| map.missing_slots(group) == 0);
-        whole.for_each(|group| widen(&mut spread, group, width));
+        let narrow =
+            groups.iter_mut().filter(|group| group.slots.len() < width && map.missing_slots(group) == 0);
+        narrow.for_each(|group| widen(&mut spread, group, width));
         for _ in groups.len()..count.min(groups.len() + ADDED_GROUPS_MAX) {
             let mut group =
                 Group { version: 0, slots: Vec::new(), suspected_at: 0, former_holders: Vec::new() };
@@ -165,13 +174,19 @@ fn widen(spread: &mut Spread, group: &mut Group, width: usize) {
     }
 }
 
-fn balance(map: &ClusterMap, absences: &Absences, spread: &mut Spread, group: &mut Group, barred: &[NodeId]) {
+fn drain(map: &ClusterMap, absences: &Absences, spread: &mut Spread, group: &mut Group, barred: &[NodeId]) {
     if !is_whole(map, group) {
         return;
     }
-    if let Some(place) = group.slots.iter().position(|slot| standing(map, slot.node) == Standing::Draining) {
-        hand_on(map, absences, spread, group, place);
-    } else if let Some((place, node)) = spread.improve(&holders(group), barred, &[], 0) {
+    match group.slots.iter().position(|slot| standing(map, slot.node) == Standing::Draining) {
+        Some(place) => hand_on(map, absences, spread, group, place),
+        None => balance(spread, group, barred),
+    }
+}
+
+/// For a group that is whole.
+fn balance(spread: &mut Spread, group: &mut Group, barred: &[NodeId]) {
+    if let Some((place, node)) = spread.improve(&holders(group), barred, |_| false, 0) {
         group.slots[place] = Slot { node, previous: Some(group.slots[place].node) };
     }
 }

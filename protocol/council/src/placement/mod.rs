@@ -14,8 +14,9 @@ pub(crate) mod zones;
 
 use std::collections::BTreeSet;
 
-use larkfs_base::{NodeId, PARITY_FRAGMENTS, ReplicaId, ShardId};
+use larkfs_base::{Incarnation, NodeId, PARITY_FRAGMENTS, ReplicaId, ShardId};
 use larkfs_map::{ClusterMap, Role, Standing};
+use rustc_hash::FxHashMap;
 
 /// The narrowest stripe, and the smallest Raft group that survives a loss.
 pub const NODES_MIN: usize = PARITY_FRAGMENTS + 1;
@@ -48,6 +49,24 @@ pub enum Scope {
     Grow,
     /// Move duties that are being performed, for a drain or a more even spread.
     Balance,
+}
+
+/// The nodes that are serving and up. A plan asks this of every place in every set, and passes over the sets that have no other.
+struct Workers(FxHashMap<NodeId, Incarnation>);
+
+impl Workers {
+    fn of(map: &ClusterMap) -> Workers {
+        let working = map.members.iter().filter(|(_, it)| it.standing == Standing::Serving && it.is_up());
+        Workers(working.map(|(&node, member)| (node, member.incarnation)).collect())
+    }
+
+    fn has(&self, node: NodeId) -> bool {
+        self.0.contains_key(&node)
+    }
+
+    fn has_replica(&self, replica: ReplicaId) -> bool {
+        self.0.get(&replica.node) == Some(&replica.incarnation)
+    }
 }
 
 /// Those of `nodes` that have no seat, replica or slot, so that nothing depends on them.
@@ -91,10 +110,7 @@ fn standing(map: &ClusterMap, node: NodeId) -> Standing {
 /// What sets are sized for. A node that is down may never return, and a set widened for it would then lack
 /// an heir.
 pub(crate) fn working_count(map: &ClusterMap) -> usize {
-    map.members
-        .iter()
-        .filter(|&(&node, member)| member.standing == Standing::Serving && map.is_up(node))
-        .count()
+    map.members.values().filter(|member| member.standing == Standing::Serving && member.is_up()).count()
 }
 
 /// `node` must be a member.
