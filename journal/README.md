@@ -72,6 +72,7 @@ Read these first.
 ## Storing data
 - [segment-ownership.md](segment-ownership.md): A segment belongs to one shard, which knows exactly what is live in it. A group has twelve slots for ten fragments, so writers can go round a bad node.
 - [placement.md](placement.md): An explicit map, changed a step at a time, places data and metadata. Hashing was rejected.
+- [planning-time.md](planning-time.md): A plan passes over the sets whose nodes are all at work, so a loss among 2,000 nodes holds the chair's lock for 12 ms.
 - [fragments.md](fragments.md): Fragments stay at 1 MiB, a save's first segment is short so that sending starts early, and small segments get narrower stripes.
 - [repair.md](repair.md): Each node rebuilds its own slots at an even pace. The price is that little is rebuilt while every link is full.
 - [store-index.md](store-index.md): A store of 2 TiB now starts in under a third of the memory. Its index still grows with its size.
