@@ -5,6 +5,7 @@ use std::thread::{self, JoinHandle};
 use std::time::{Duration, Instant};
 
 use crate::client::{Client, Log};
+use crate::stats::Latency;
 use crate::{Error, Result};
 
 /// A call that takes this long is taken never to return.
@@ -78,6 +79,12 @@ pub fn alone(dir: PathBuf, task: impl FnOnce(&Client) -> Result<()> + Send + 'st
 }
 
 impl Outcome {
+    /// Of all these clients' tasks of one kind.
+    pub fn waits(outcomes: &[Outcome], what: &str) -> Latency {
+        let tasks = outcomes.iter().flat_map(|outcome| &outcome.log.tasks);
+        Latency::of(tasks.filter(|task| task.what == what).map(|task| task.took_s))
+    }
+
     pub fn failures(&self) -> Vec<String> {
         let errors =
             self.log.failures.iter().map(|failure| format!("at {:.1} s: {}", failure.at_s, failure.message));

@@ -85,3 +85,10 @@ fn every_way_of_saving_and_reading_works_on_a_local_disk() {
     let (ok, report) = bench("calls", "calls --save-size 100001 --read-size 3000001 --rounds 1", &[], 2);
     assert!(ok && report["warm_mb_s"].as_object().unwrap().len() == 4, "{report}");
 }
+
+#[test]
+fn each_render_opens_all_of_each_scene() {
+    let (ok, report) = bench("scene", "scene --scenes 2 --layers 30 --textures 2 --frames 5", &[], 3);
+    assert!(ok, "{report}");
+    assert_eq!(["layers", "miss", "texture_open"].map(|row| report[row]["count"].clone()), [4, 240, 8]);
+}

@@ -8,6 +8,7 @@ pub mod hot;
 pub mod names;
 pub mod peak;
 pub mod republish;
+pub mod scene;
 pub mod space;
 pub mod stream;
 pub mod tiles;
@@ -44,6 +45,8 @@ pub enum Workload {
     Names(On<names::Options>),
     /// A tree of tiny files, walked and searched, cold and again
     Tree(On<tree::Options>),
+    /// Renders open new scenes at once: tiny layers behind search paths, then textures and their tiles
+    Scene(On<scene::Options>),
     /// Every client writes frames into its own directory, and then all into one
     Frames(On<frames::Options>),
     /// Saving a texture that every other client holds open and cached, against one that none does
@@ -65,6 +68,7 @@ impl Workload {
             Workload::Creates(on) => creates::run(&on.options, &on.mounts),
             Workload::Names(on) => names::run(&on.options, &on.mounts),
             Workload::Tree(on) => tree::run(&on.options, &on.mounts),
+            Workload::Scene(on) => scene::run(&on.options, &on.mounts),
             Workload::Frames(on) => frames::run(&on.options, &on.mounts),
             Workload::Republish(on) => republish::run(&on.options, &on.mounts),
         }

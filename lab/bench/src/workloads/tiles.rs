@@ -13,8 +13,7 @@ use std::sync::Arc;
 use serde::Serialize;
 
 use crate::client::Client;
-use crate::crew::Crew;
-use crate::data::Content;
+use crate::crew::{Crew, Outcome};
 use crate::pack::{Pack, publish};
 use crate::report::Report;
 use crate::scratch::Scratch;
@@ -24,7 +23,8 @@ use crate::{Error, Result, units};
 const BLOCK_BYTES: u64 = 4096;
 /// Tiles are of 4, 8, 16, 32 or 64 KiB.
 const TILE_DOUBLINGS_MAX: u32 = 4;
-const COLD: &str = "cold";
+pub(super) const OPEN: &str = "open";
+pub(super) const COLD: &str = "cold";
 const WARM: &str = "warm";
 
 #[derive(Clone, Debug, clap::Args)]
@@ -63,21 +63,25 @@ pub fn run(options: &Options, mounts: &[PathBuf]) -> Result<Report> {
         });
     }
     let outcomes = crew.finish(|_| false);
-    let waits = |what| {
-        let tasks = outcomes.iter().flat_map(|outcome| &outcome.log.tasks);
-        Latency::of(tasks.filter(|task| task.what == what).map(|task| task.took_s))
-    };
+    let waits = |what| Outcome::waits(&outcomes, what);
     let asked_bytes = outcomes.iter().flat_map(|outcome| &outcome.log.read_by_second).sum();
     let failures: Vec<_> = outcomes.iter().flat_map(|outcome| outcome.failures()).collect();
     Ok(Report::new("tiles", &Figures { cold: waits(COLD), warm: waits(WARM), asked_bytes }, &failures))
 }
 
-fn sample(client: &Client, pack: &Pack, reads: u32) -> Result<()> {
-    let open = |(name, content): &(String, Content)| {
+pub(super) fn sample(client: &Client, pack: &Pack, reads: u32) -> Result<()> {
+    let mut textures = Vec::new();
+    for (name, content) in pack.files() {
         let path = client.dir.join(name);
-        client.call("open", &path, || File::open(&path)).map(|file| (file, path.clone(), *content))
-    };
-    let textures = pack.files().iter().map(open).collect::<Result<Vec<_>>>()?;
+        let open = || {
+            client
+                .call("open", &path, || File::open(&path))
+                .map(|file| textures.push((file, path.clone(), *content)))
+        };
+        if !client.task(OPEN, open) {
+            return Err(Error::Failed("a texture did not open".into()));
+        }
+    }
     let mut asked = BTreeSet::new();
     for _ in 0..reads {
         // Texture n is drawn with odds of about 1/n.

@@ -54,37 +54,26 @@ struct Figures {
     counted: Vec<u64>,
 }
 
-type Layers = BTreeMap<String, Content>;
+pub(super) type Layers = BTreeMap<String, Content>;
 
 pub fn run(options: &Options, mounts: &[PathBuf]) -> Result<Report> {
     if mounts.len() < 3 {
         return Err(Error::Usage("give three mounts: one builds the tree, and two read it".into()));
     }
     let scratch = Scratch::create(mounts, 0)?;
-    let mut dirs = vec![scratch.make_dir(0, "assets".into())?];
-    for dir in 1..options.files.div_ceil(options.files_per_dir.get()) {
-        dirs.push(scratch.make_dir(0, format!("{}/d{dir}", dirs[(dir - 1) / DIRS_PER_DIR]))?);
-    }
-    for path in SEARCH_PATHS {
-        scratch.make_dir(0, path.into())?;
-    }
-    let layer = |file| {
-        (format!("{}/layer{file}.usda", dirs[fastrand::usize(..dirs.len())]), Content::fresh(layer_size()))
-    };
-    let layers: Arc<Layers> = Arc::new((0..options.files).map(layer).collect());
-    build(&scratch, &layers)?;
+    let layers = plant(&scratch, "", options.files, options.files_per_dir)?;
 
     let mut counted = Vec::new();
     let mut time = |mount: usize, pass: fn(&Client, &Layers) -> Result<()>| {
         let layers = layers.clone();
-        count_during(options, &mounts[mount], &mut counted, || {
+        count_during(options.counter.as_deref(), &mounts[mount], &mut counted, || {
             alone(scratch.dir(mount), move |client| pass(client, &layers))
         })
     };
     let (cold_walk_s, second_walk_s) = (time(1, walk)?, time(1, walk)?);
     let (cold_search_s, second_search_s) = (time(2, search)?, time(2, search)?);
     if options.counter.is_some() {
-        count_during(options, &mounts[2], &mut counted, || {
+        count_during(options.counter.as_deref(), &mounts[2], &mut counted, || {
             thread::sleep(Duration::from_secs_f64(second_search_s));
             Ok(())
         })?;
@@ -95,7 +84,7 @@ pub fn run(options: &Options, mounts: &[PathBuf]) -> Result<Report> {
         renders.spawn(scratch.dir(mount), move |client| _ = client.task("open", || search(client, &layers)));
     }
     let storm = Latency::of(renders.succeed()?);
-    let (files, directories) = (options.files, dirs.len());
+    let (files, directories) = (options.files, options.files.div_ceil(options.files_per_dir.get()).max(1));
     let figures = Figures {
         files,
         directories,
@@ -109,13 +98,34 @@ pub fn run(options: &Options, mounts: &[PathBuf]) -> Result<Report> {
     Ok(Report::new("tree", &figures, &[]))
 }
 
-fn count_during<T>(
-    options: &Options,
+/// Makes the search paths and the tree. Their names begin with `prefix`.
+pub(super) fn plant(
+    scratch: &Scratch,
+    prefix: &str,
+    files: usize,
+    files_per_dir: NonZeroUsize,
+) -> Result<Arc<Layers>> {
+    let mut dirs = vec![scratch.make_dir(0, format!("{prefix}assets"))?];
+    for dir in 1..files.div_ceil(files_per_dir.get()) {
+        dirs.push(scratch.make_dir(0, format!("{}/d{dir}", dirs[(dir - 1) / DIRS_PER_DIR]))?);
+    }
+    for path in SEARCH_PATHS {
+        scratch.make_dir(0, format!("{prefix}{path}"))?;
+    }
+    let layer = |file| {
+        (format!("{}/layer{file}.usda", dirs[fastrand::usize(..dirs.len())]), Content::fresh(layer_size()))
+    };
+    let layers: Arc<Layers> = Arc::new((0..files).map(layer).collect());
+    build(scratch, &layers).map(|()| layers)
+}
+
+pub(super) fn count_during<T>(
+    counter: Option<&str>,
     mount: &Path,
     counted: &mut Vec<u64>,
     work: impl FnOnce() -> Result<T>,
 ) -> Result<T> {
-    let Some(command) = &options.counter else { return work() };
+    let Some(command) = counter else { return work() };
     let count = || {
         let output = Command::new("sh").args(["-c", command, "counter"]).arg(mount).output().ok();
         let count =
@@ -132,7 +142,7 @@ fn layer_size() -> u64 {
     (MEDIAN_BYTES * (SIZE_SIGMA * normal).exp()) as u64
 }
 
-fn build(scratch: &Scratch, layers: &Arc<Layers>) -> Result<()> {
+pub(super) fn build(scratch: &Scratch, layers: &Arc<Layers>) -> Result<()> {
     let mut crew = Crew::default();
     for builder in 0..BUILDERS {
         let layers = layers.clone();
@@ -172,18 +182,32 @@ fn walk(client: &Client, layers: &Layers) -> Result<()> {
 }
 
 fn search(client: &Client, layers: &Layers) -> Result<()> {
+    search_with(client, "", layers, |path| expect_absent(client, path))
+}
+
+/// Loads the layers in no order. `miss` is first given each one's place in each search path.
+pub(super) fn search_with(
+    client: &Client,
+    prefix: &str,
+    layers: &Layers,
+    miss: impl Fn(&Path) -> Result<()>,
+) -> Result<()> {
     let mut order: Vec<_> = layers.iter().collect();
     fastrand::shuffle(&mut order);
     for (name, content) in order {
         for dir in SEARCH_PATHS {
-            let path = client.dir.join(dir).join(name.rsplit('/').next().unwrap_or(name));
-            if client.call("stat", &path, || path.try_exists())? {
-                return Err(Error::Failed(format!("{} was never made", path.display())));
-            }
+            miss(&client.dir.join(format!("{prefix}{dir}")).join(name.rsplit('/').next().unwrap_or(name)))?;
         }
         client.load(name, *content)?;
     }
     Ok(())
+}
+
+pub(super) fn expect_absent(client: &Client, path: &Path) -> Result<()> {
+    match client.call("stat", path, || path.try_exists())? {
+        true => Err(Error::Failed(format!("{} was never made", path.display()))),
+        false => Ok(()),
+    }
 }
 
 impl fmt::Display for Figures {
