@@ -284,6 +284,11 @@ impl Kernel for Linux {
         Some(thread).filter(|it| !self.ended_errands.borrow().contains(it))
     }
 
+    /// No program is sent signals.
+    fn is_killed(&self, _: u32) -> bool {
+        false
+    }
+
     /// Each thread is a process with no parent, and its descriptors cannot be seen.
     fn lineage(&self, thread: u32, _: Vec<Ino>) -> Finished<Option<Lineage>> {
         ready(Some(Lineage { processes: vec![thread], ..Lineage::default() })).boxed_local()

@@ -68,7 +68,7 @@ impl From<Error> for Failure {
             },
             Error::NoSpace => Errno::NOSPC,
             Error::TooFewNodes => Errno::ROFS,
-            Error::LockLost | Error::WritesLost | Error::DataLost => Errno::IO,
+            Error::LockLost | Error::Killed | Error::WritesLost | Error::DataLost => Errno::IO,
             Error::BadHandle => Errno::BADF,
             Error::PastEnd => Errno::NXIO,
         })

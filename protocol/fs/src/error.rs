@@ -14,6 +14,8 @@ pub enum Error {
     TooFewNodes,
     #[error("this node was away for too long and lost a lock on the file, with any writes under it")]
     LockLost,
+    #[error("the caller has been killed")]
+    Killed,
     #[error("writes to the file could not be saved")]
     WritesLost,
     #[error("part of the file is lost")]

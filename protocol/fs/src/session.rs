@@ -14,6 +14,7 @@
 //! | `openers` | Making sure that a manager knows of an open file before it deletes the file. |
 //! | `pins` | Keeping the segments of a file's earlier version. |
 //! | `lock_users` | Telling which changes rely on which locks. |
+//! | `kills` | Refusing the changes of a program that has been killed. |
 //! | `file_tokens` | Getting the token for an open file's pages, and giving up that and its writer's. |
 //! | `fence` | Dropping a file's unsaved writes, and failing its handles. |
 //! | `reclaim` | Asking for locks again after the lease has ended, and losing them. |
@@ -28,6 +29,7 @@ mod displaced;
 mod fence;
 mod file_tokens;
 mod invalidations;
+mod kills;
 mod lineages;
 mod lock_users;
 mod move_turns;
@@ -108,6 +110,7 @@ struct State {
     /// Changes to names and attributes, numbered like handles.
     changes_under_way: RefCell<BTreeMap<u64, User>>,
     change_ended: Signal,
+    live_writers: kills::LiveWriters,
     /// When each file's bytes were last read here.
     reads: RefCell<Recent<Ino, Timestamp>>,
 }
@@ -137,6 +140,7 @@ impl Session {
             locks_changed: Signal::default(),
             changes_under_way: RefCell::default(),
             change_ended: Signal::default(),
+            live_writers: Default::default(),
             reads: RefCell::default(),
         });
         let session = Session(state);

@@ -157,7 +157,8 @@ impl Session {
         }
     }
 
-    /// Like [`Session::submit`], but the answer is `Withdrawn` if the user has lost a lock before the change is made.
+    /// Like [`Session::submit`], but the answer is `Withdrawn` if the user has lost a lock before the change is made, or
+    /// has been killed.
     pub async fn submit_unless_lock_lost(&self, order: Order, user: Option<User>) -> Answer<Done> {
         let number = self.0.files.new_handle().0;
         self.0.changes_under_way.borrow_mut().extend(user.map(|user| (number, user)));
@@ -168,7 +169,9 @@ impl Session {
         self.look_into(user, Look::New).await;
         loop {
             let lease = self.await_locks(None, &user.into_iter().collect()).await;
-            if self.check_user(user).is_err() || order.waiter.as_ref().is_some_and(|waiter| waiter.has_gone())
+            if self.check_user(user).is_err()
+                || self.is_killed(user)
+                || order.waiter.as_ref().is_some_and(|waiter| waiter.has_gone())
             {
                 return answer_without_manager(Ok(Done::Withdrawn));
             }

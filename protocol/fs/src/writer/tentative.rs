@@ -2,16 +2,16 @@
 //!
 //! They go through the buffer like any write, so that they keep their place among the others.
 
-use std::rc::Rc;
+use std::rc::{Rc, Weak};
 
 use larkfs_host::Permit;
 use larkfs_meta::{Attr, Caller, Revocation, SetAttr};
 
 use super::Writer;
-use crate::Result;
 use crate::files::buffer::Call;
 use crate::files::edit::Edit;
 use crate::files::{File, User};
+use crate::{Error, Result};
 
 impl Writer {
     pub async fn truncate(
@@ -35,6 +35,19 @@ impl Writer {
         is_taken
     }
 
+    /// Just before a commit is sent. Returns whether there were any, whose changes are then taken back.
+    pub(super) fn dismiss_killed_callers(&self, file: &File) -> bool {
+        let mut has_found = false;
+        for batch in &mut file.buffer.borrow_mut().batches {
+            if batch.call.upgrade().is_some_and(|call| self.session.is_killed(call.user)) {
+                batch.tell_caller(Err(Error::Killed));
+                (batch.call, has_found) = (Weak::new(), true);
+                file.changed.notify();
+            }
+        }
+        has_found
+    }
+
     /// The commit may not have been [announced](File::announced) yet.
     pub(super) async fn commit_or_take_back(
         &self,
@@ -46,7 +59,7 @@ impl Writer {
         revoke: Revocation,
     ) -> Result<Attr> {
         scopeguard::defer!(file.changed.notify());
-        let (call, now) = (Rc::new(call), self.session.host().now());
+        let (call, now) = (Rc::new(Call { user, ..call }), self.session.host().now());
         self.seal(file);
         file.note_write();
         {

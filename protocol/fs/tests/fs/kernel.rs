@@ -53,6 +53,7 @@ pub struct KeepingKernel {
     pub writing_until: Cell<Instant>,
     /// By thread. Any other cannot be seen.
     pub lineages: RefCell<BTreeMap<u32, Lineage>>,
+    pub killed: RefCell<BTreeSet<u32>>,
 }
 
 impl KeepingKernel {
@@ -69,6 +70,7 @@ impl KeepingKernel {
             growing_until,
             writing_until,
             lineages: RefCell::default(),
+            killed: RefCell::default(),
         }
     }
 
@@ -144,6 +146,10 @@ impl Kernel for KeepingKernel {
     fn lineage(&self, thread: u32, _: Vec<Ino>) -> LocalBoxFuture<'static, Option<Lineage>> {
         let lineage = self.lineages.borrow().get(&thread).cloned();
         self.host.sleep(FORGETTING_TIME).map(|()| lineage).boxed_local()
+    }
+
+    fn is_killed(&self, thread: u32) -> bool {
+        self.killed.borrow().contains(&thread)
     }
 
     fn finish_append(&self, ino: Ino) -> Forgetting {

@@ -12,6 +12,7 @@ mod holders;
 mod jobs;
 mod journals;
 mod kernel;
+mod kills;
 mod late_writes;
 mod locks;
 mod lost_writes;
