@@ -766,7 +766,7 @@ The fixes that came after 79fd2be7 were in none of these runs. The check has yet
 
 ## After the last cures
 The same recorder ran with five new seeds: one on `df6a1148`, and four side by side on debug builds of `d2041be0`. They made 338,797 calls, and no healthy node waited over 3.3 s. Four runs were clean.
-Seed 110405, with every kind of fault, had two finds. Neither has been traced, nor tried on an earlier commit.
+Seed 110405, with every kind of fault, had two finds. Neither could be traced, but [N374's entry](bugs/N374-a-killed-job-behind-a-live-one.md) says what the search found.
 
 - **N374, a loss.** Node 1 began to save 55,184 bytes over `frames/trunc11` at 3.084 s, within a fault of the kind `requeue` that lasted from 3.04 to 6.93 s. Its program was killed at 3.697 s. Node 3 saved 32,768 bytes there from 6.725 to 6.740 s, with success.
   A snapshot at 10.0 s had the killed program's version, and so had a `stat` on node 0 at 13.7 s. P7 forbids that.
