@@ -127,7 +127,7 @@ impl Log {
 
     fn space_with(&self, free_disk_bytes: u64) -> UserSpace {
         let (map, heard) = (self.0.view.map(), self.0.view.cluster_space());
-        let configured_bytes = self.configured_bytes();
+        let configured_bytes = self.0.view.totals().configured_bytes;
         let [total, free] = match heard.configured_bytes {
             0 => [configured_bytes; 2],
             part => [heard.fillable_bytes(), free_disk_bytes]
@@ -159,8 +159,7 @@ impl Log {
         let UserSpace { total_bytes, free_bytes } =
             self.space_with(self.free_disk_bytes().min(self.glimpsed_free_bytes()));
         let margin_bytes = (total_bytes / 100 * MARGIN_PERCENT).min(MARGIN_BYTES_MAX);
-        let map = self.0.view.map();
-        let writers = map.members.keys().filter(|&&node| map.holds_lease(node)).count().max(1);
+        let writers = self.0.view.totals().lease_holders.max(1);
         let wanted_bytes = bytes as u64 * writers as u64 * SHARE_DIVISOR;
         self.0.failed_for_room.get().is_none()
             && free_bytes > margin_bytes + wanted_bytes
@@ -200,15 +199,9 @@ impl Log {
             view.cluster_reclaimable_bytes()
         };
         // Managers count the garbage on all disks, but only the disks that are up count as used.
-        let share_up = (disks.configured_bytes as f64 / self.configured_bytes()).min(1.0);
+        let share_up = (disks.configured_bytes as f64 / view.totals().configured_bytes).min(1.0);
         let live_bytes = disks.staying_bytes().saturating_sub((garbage_bytes as f64 * share_up) as u64);
         disks.fillable_bytes().saturating_sub(live_bytes)
-    }
-
-    fn configured_bytes(&self) -> f64 {
-        let map = self.0.view.map();
-        let members = map.members.values().filter(|member| member.standing == Standing::Serving);
-        members.map(|member| member.capacity_bytes as f64).sum()
     }
 
     /// Waits for room on behalf of a save that cannot begin yet. It ends only if that save would be refused.
