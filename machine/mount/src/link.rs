@@ -35,6 +35,8 @@ const LATENESS_MAX: Duration = Duration::from_millis(500);
 /// By then, a keeper has seen every call that came to the bar before that was lifted.
 const IDLE_TIME_MIN: Duration = Duration::from_millis(200);
 const IDLE_LOOK_INTERVAL: Duration = Duration::from_millis(20);
+/// Each cached write and each fill needs the keeper's cores, and asking for those is a system call.
+const CORES_LIFETIME: Duration = Duration::from_millis(10);
 
 /// Starts a keeper unless there is a `link` to one, and another whenever that is killed, frozen or outdated.
 /// `on_replaced` is called after each of those.
@@ -134,6 +136,8 @@ pub(crate) struct Link {
     dirty_limit: RefCell<DirtyLimit>,
     allows_timeouts: bool,
     memory_bytes: u64,
+    /// The keeper's cores, and until when they are believed.
+    cores: Cell<Option<(Cores, Instant)>>,
     /// This node's own, which goes with it.
     spill: Arc<OnceLock<Option<Arc<SpillFile>>>>,
     spills: Cell<u64>,
@@ -159,6 +163,7 @@ impl Link {
             connection,
             dirty_limit,
             memory_bytes,
+            cores: Cell::new(None),
             spill,
             spills,
             empty_cells: RefCell::new(empty),
@@ -206,7 +211,9 @@ impl Keeper for Link {
     }
 
     fn sweep_time(&self, cached: Cached) -> Duration {
-        let cores = Cores::of(self.connection.shared.keeper.load(SeqCst));
+        let ask = || (Cores::of(self.connection.shared.keeper.load(SeqCst)), now() + CORES_LIFETIME);
+        let (cores, until) = self.cores.get().filter(|&(_, until)| now() < until).unwrap_or_else(ask);
+        self.cores.set(Some((cores, until)));
         cores.sweep_time(Cached { bytes: cached.bytes.min(self.memory_bytes), ..cached })
     }
 
