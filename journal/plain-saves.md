@@ -30,3 +30,18 @@ The same rows of today's code were run, but their output was cut off. So were th
 
 Sleeping was quicker in all six pairs. It is not kept yet. The trial also left the writer its loan of priority across those sleeps, so the two effects are not told apart.
 It also needs a rule for when the cores are busy, since spinning wins on idle ones.
+
+## Why small calls had become slower
+After the cures of the losses, a save in 4 KiB calls took 13 to 23% longer than on `0b44131a` ([cost-of-the-fixes.md](cost-of-the-fixes.md)). Both builds made the same saves of 20 MB, with the writer and the node's reader on one core.
+
+| For one save | `0b44131a` | `4048c2be` |
+|---|---|---|
+| `WRITE` requests for 4,883 aligned calls | 4,883 | 4,883 |
+| For about 2,350 calls of 4 to 13 KB, through `O_RDWR` | 4,671 | 4,671 |
+| Other requests, for a save by rename | 15 | 14 or 15 |
+| The reader's switches for each write | 1.0 | 1.0 |
+| Its system calls for each write, through `O_WRONLY` and `O_RDWR` | 2.6, 2.6 | 2.5, **3.7** |
+
+So no request had been added. These machines cannot count instructions, and a profile showed two new costs.
+- Each cached write asked Linux for the keeper's cores, to judge how long a sweep would take. The answer is now kept for 10 ms.
+- **Each write walked all members five times,** to see whether the cluster has room for it. With ten nodes that was 3% of the node's own code. With 600 it was a quarter of the reader's thread. The sums are now made once for each map (`map/totals.rs`).
