@@ -1,5 +1,6 @@
 //! The mount's rules, on simulated nodes under the model of the kernel.
 
+mod adoptions;
 mod appends;
 mod caching;
 mod cluster;

@@ -64,7 +64,7 @@ impl Client {
                     files.opened(handle).iter().for_each(|opened| opened.set_failure(Some(error)));
                 }
                 Note::Written { ino, has_unsaved, is_marked, basis } => {
-                    files.file(ino).inspect(|file| file.tenure.inherit(basis, is_marked));
+                    files.file(ino).inspect(|file| file.tenure.inherit(basis, is_marked, !has_unsaved));
                     if has_unsaved {
                         whole.remove(&ino)
                     } else {

@@ -34,8 +34,18 @@ impl Session {
         Ok(inode_in(answer, ino)?.attr)
     }
 
+    /// Until then, the manager takes the mark of this node's earlier process for a loss.
+    pub async fn await_adoption(&self, ino: Ino) {
+        if let Some(file) =
+            self.0.files.file(ino).filter(|_| !larkfs_base::planted("adoptions-are-overtaken"))
+        {
+            file.changed.wait_until(|| !file.tenure.must_adopt_mark.get()).await;
+        }
+    }
+
     /// For a marking that need not keep its place among the file's commits.
     pub async fn amend_marks(&self, ino: Ino, marking: Marking) -> Result<()> {
+        self.await_adoption(ino).await;
         let (session, order) =
             (self.clone(), Order::new(ino.shard(), Change::Mark { ino, marking }, Vec::new()));
         let submit = async move |waiter| session.submit(Order { waiter: Some(waiter), ..order }).await;
