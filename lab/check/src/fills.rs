@@ -2,6 +2,7 @@
 
 use std::time::Duration;
 
+use crate::rules::claims_no_room_for_stores;
 use crate::{Fault, History, Line, Promise, Report};
 
 /// Of what users may fill.
@@ -28,7 +29,9 @@ impl Fills {
     }
 
     pub fn check(&self, history: &History, report: &mut Report) {
-        let refusals = history.events.iter().filter(|event| event.fault() == Some(&Fault::NoSpace));
+        let refusals = history.events.iter().filter(|event| {
+            event.fault() == Some(&Fault::NoSpace) || claims_no_room_for_stores(history, event)
+        });
         let with_fill = refusals.map(|refusal| {
             let [began, ended] = [refusal.began, refusal.ended].map(Duration::from_nanos);
             let first = self.0.partition_point(|&(at, _)| at + REPORTING_TIME < began);

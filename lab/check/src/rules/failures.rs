@@ -33,6 +33,7 @@ pub(super) fn check(history: &History, writes: &Writes, report: &mut Report) {
             Some(Reply::Runs(_) | Reply::Records(_) | Reply::Holds(_)) => report.count(Promise::RightBytes),
             Some(Reply::Failed(Fault::NoSpace)) if history.may_fill && !must_go_on_when_full(&event.call) => {
             }
+            Some(Reply::Failed(_)) if claims_no_room_for_stores(history, event) => {}
             Some(Reply::Failed(fault)) if is_an_answer(&event.call, fault) => {}
             Some(Reply::Failed(fault))
                 if tells_of_dropped_writes(fault) && reports_killed_writers(history, event) => {}
@@ -96,6 +97,20 @@ fn may_be_torn(history: &History, writes: &Writes, read: &Event, error: &str) ->
 /// A load or store that would have given `SIGBUS`.
 fn is_bus_error(fault: &Fault) -> bool {
     *fault == rustix::io::Errno::FAULT.into()
+}
+
+/// Whether only a lack of room would excuse the failure of a mapping, or of its descriptor's read.
+pub(crate) fn claims_no_room_for_stores(history: &History, event: &Event) -> bool {
+    let Some(fault) = event.fault().filter(|_| history.may_fill) else { return false };
+    let is_its_error = match event.call {
+        Call::Write { file: Shared::Canvas, .. } => is_bus_error(fault),
+        Call::Read { file: Shared::Canvas, .. } => *fault == Fault::NoSpace,
+        _ => false,
+    };
+    is_its_error
+        && overtaken::has_stores_beside_others(history, event)
+        && !(is_bus_error(fault) && overtaken::excuses(history, event))
+        && !history.outages.iter().any(|it| it.node == event.node && excuses(it, event, fault))
 }
 
 fn is_io_error(fault: &Fault) -> bool {

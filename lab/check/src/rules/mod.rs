@@ -20,6 +20,8 @@ mod writes;
 use std::collections::BTreeMap;
 use std::fmt;
 
+pub(crate) use failures::claims_no_room_for_stores;
+
 use crate::{Event, History, Nanos};
 
 /// For how long a call in doubt may still take effect: "a little later".

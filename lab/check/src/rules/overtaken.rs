@@ -1,7 +1,9 @@
 //! A node's unsaved writes fail if another node rewrites their file while it is away, or if it crashes.
+//! So do stores to a mapping that find no room before another node saves their file.
 
 use super::failures::LOCK_NEWS_TIME;
 use crate::history::{Edit, Session, Shared};
+use crate::workload::OPEN_TO_MAP;
 use crate::{Call, Event, History, Nanos, OutageKind};
 
 /// Whether `failed` went through a descriptor that was open when such writes were dropped.
@@ -40,6 +42,20 @@ pub(super) fn excuses(history: &History, failed: &Event) -> bool {
         };
         absence.from <= failed.ended && opened_by <= news_end && has_unsaved_write(true) && are_dropped()
     })
+}
+
+/// Whether the mapping that `failed` went through had unsaved stores, and another node had some at the same time or later.
+pub(super) fn has_stores_beside_others(history: &History, failed: &Event) -> bool {
+    let store = |event: &Event| match event.call {
+        Call::Write { file: Shared::Canvas, session, .. } if event.is_done() => Some(session),
+        _ => None,
+    };
+    let earlier = || history.events.iter().rev().filter(|it| it.began < failed.ended);
+    let own = earlier().filter(|it| it.node == failed.node && it.began < failed.began);
+    let of_mapping = own.take_while(|it| !matches!(&it.call, Call::Step(what) if what == OPEN_TO_MAP));
+    let is_unsaved = |write, time| store(write).is_some_and(|it| !is_saved_before(history, write, it, time));
+    let Some(first) = of_mapping.filter(|it| is_unsaved(it, failed.began)).last() else { return false };
+    earlier().any(|it| it.node != failed.node && is_unsaved(it, first.began))
 }
 
 /// Whether the node has crashed with an edit of the stencil unsaved.

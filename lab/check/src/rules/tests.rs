@@ -5,7 +5,8 @@ use crate::content::{self, CELL_BYTES, Mark, Run};
 use crate::doors::{Door, Latch};
 use crate::history::{Edit, Gaze, Place, Shared};
 use crate::noise::{BEGIN_TO, Noise};
-use crate::{Call, Event, Fault, Grip, History, Label, Outage, OutageKind, Reply};
+use crate::workload::OPEN_TO_MAP;
+use crate::{Call, Event, Fault, Fills, Grip, History, Label, Line, Outage, OutageKind, Reply};
 
 const LEDGER: Shared = Shared::Ledger(0);
 const LOG: Shared = Shared::Log(0);
@@ -504,6 +505,38 @@ fn an_fsync_may_report_the_writes_of_killed_programs_but_not_for_ever() {
     assert!(!is_clean(&both[1..], &[said(32, words)]) && !is_clean(&both, &[said(32, "data is lost")]));
     let report = [report];
     assert!(!is_clean(&both[..1], &report) && !is_clean(&both[1..], &report));
+}
+
+#[test]
+fn a_mapping_may_fail_only_if_its_stores_have_found_no_room_beside_those_of_another_node() {
+    let store = |node, session: u64, reply| {
+        let (file, mark) = (Shared::Canvas, Mark(session << 32 | 1));
+        (node, Call::Write { file, session, cell: session, mark }, reply)
+    };
+    let saved = |node, session| (node, Call::Save { session, close: false }, DONE);
+    let opened = || (0, Call::Step(OPEN_TO_MAP.into()), DONE);
+    let is_clean = |percent, steps: &[Step]| {
+        let failed = store(0, 3, Some(Reply::Failed(rustix::io::Errno::FAULT.into())));
+        let steps = steps.iter().cloned().chain([failed, (0, Call::Audit, DONE)]).zip(1..);
+        let events = steps.map(|((node, call, reply), at)| Event {
+            node,
+            call,
+            began: at * 10,
+            ended: at * 10 + 5,
+            reply,
+        });
+        let history = History { events: events.collect(), may_fill: true, ..History::default() };
+        let mut report = check(&history);
+        Fills::of(&[Line::Fill { at: 0, percent }]).check(&history, &mut report);
+        report.violations.is_empty()
+    };
+    let (own, others) = (|| store(0, 1, DONE), || store(1, 2, DONE));
+    assert!(is_clean(99, &[opened(), own(), others(), saved(1, 2)]));
+    assert!(!is_clean(80, &[opened(), own(), others(), saved(1, 2)]));
+    assert!(!is_clean(99, &[opened(), own()]) && !is_clean(99, &[opened(), others()]));
+    assert!(!is_clean(99, &[opened(), others(), saved(1, 2), own()]));
+    assert!(!is_clean(99, &[opened(), own(), others(), saved(0, 1)]));
+    assert!(!is_clean(99, &[own(), opened(), others()]));
 }
 
 #[test]

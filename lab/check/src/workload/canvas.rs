@@ -9,6 +9,7 @@ use crate::history::Shared;
 use crate::mapping::{MappedPage, PAGE_BYTES};
 use crate::{Access, Call, Fault, Line, Mount, PosixMount, Reply};
 
+pub(crate) const OPEN_TO_MAP: &str = "open to map";
 const FILE: Shared = Shared::Canvas;
 /// Exactly three pages.
 const LANE_CELLS: u64 = 512;
@@ -35,7 +36,7 @@ impl<N: Fn(Line)> Worker<PosixMount, N> {
     }
 
     pub(super) async fn paint(&self) -> Result<(), Fault> {
-        let open = self.must("open to map", self.mount.open(&shared::path(FILE), Access::Write)).await?;
+        let open = self.must(OPEN_TO_MAP, self.mount.open(&shared::path(FILE), Access::Write)).await?;
         for _ in 0..3 {
             self.read_cells(FILE, &open, self.any_spot(self.below(self.plan.nodes as u64)), 1).await?;
         }

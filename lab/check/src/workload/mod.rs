@@ -19,6 +19,7 @@ mod watchers;
 use std::cell::RefCell;
 use std::time::Duration;
 
+pub(crate) use canvas::OPEN_TO_MAP;
 pub(crate) use watchers::Sight;
 
 use crate::content::{CELL_BYTES, Mark};
