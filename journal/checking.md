@@ -1849,3 +1849,8 @@ It now panics only for an errand that was killed with its node, which is what th
 | Test | Change | Verdict |
 |---|---|---|
 | `build_from_an_emptied_file.py` | It needed a reader that is shown an empty file after another machine's `write`, and then demanded a later date. An `open` now has the writer save, so that cannot be set up. It demands the new size in all 20 tries instead. | Stricter. What it allowed with a later date is now ruled out. |
+
+## A mapping on a full cluster
+| Test | Change | Verdict |
+|---|---|---|
+| `claims_no_room_for_stores` in `lab/check` | In the drill that fills its disks, stores found no room when another machine needed their file, and were dropped once that had saved it. The client does so on purpose (`writes_that_found_no_room_and_are_then_overtaken_fail_for_lack_of_room`), but the manual's table left it out. A mapping can say `ENOSPC` only as `SIGBUS`, which the checker blamed. That, or `ENOSPC` from a read of the same descriptor, now counts as a refusal: only if that very mapping had unsaved stores, another node had some too, and the cluster was over 90% full. | Awaited. |

@@ -404,3 +404,4 @@ The *first audit of the code* is the [hostile reading of `d214d2e`](../open-bugs
 - [W50](W50-a-stopped-mount-seemed-empty.md): A stopped node's mount point seemed empty.
 - [W53](W53-a-mapping-beside-a-write.md): A mapping fell short of a size that had been shown.
 - [W54 and K21](W54-an-inflated-size-at-a-stop.md): `lseek` gave an inflated size as its node went away.
+- [N440](N440-a-saved-file-was-taken-for-a-lost-one.md): After a crash, a saved file was taken for a lost one.
