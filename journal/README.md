@@ -132,7 +132,7 @@ Its code has been deleted. These entries still say much about Linux.
 - [fixed-cases.md](fixed-cases.md): Which of the 386 cases that the old mount passed still pass, and why the others do not.
 - [tests-that-can-fail.md](tests-that-can-fail.md): Five planted bugs were missed on the new mount, and one open bug had gone unnoticed. What became of the cases marked `race`.
 - [honest-ci.md](honest-ci.md): One try for each case, the order of the stages, seeds for drills, and planted bugs as fail points.
-- [test-time.md](test-time.md): What `make test` waited for, and why simulations now run at idle priority beside the longest suites.
+- [test-time.md](test-time.md): What `make test` waited for, and why simulations now run at idle priority beside the longest real suite.
 - [limits-of-linux.md](limits-of-linux.md): The limits that concern names, locks and `sync`, checked against the source.
 - [limits-checked.md](limits-checked.md): A second reading of the limits, and the arguments that did not hold.
 - [switching.md](switching.md): The switch has twice been made and taken back. One revert makes it again, once the gate is passed.

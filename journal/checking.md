@@ -1853,4 +1853,4 @@ It now panics only for an errand that was killed with its node, which is what th
 ## A mapping on a full cluster
 | Test | Change | Verdict |
 |---|---|---|
-| `claims_no_room_for_stores` in `lab/check` | In the drill that fills its disks, stores found no room when another machine needed their file, and were dropped once that had saved it. The client does so on purpose (`writes_that_found_no_room_and_are_then_overtaken_fail_for_lack_of_room`), but the manual's table left it out. A mapping can say `ENOSPC` only as `SIGBUS`, which the checker blamed. That, or `ENOSPC` from a read of the same descriptor, now counts as a refusal: only if that very mapping had unsaved stores, another node had some too, and the cluster was over 90% full. | Awaited. |
+| `claims_no_room_for_stores` in `lab/check` | In the drill that fills its disks, stores found no room when another machine needed their file, and were dropped once that had saved it. That is N441. A mapping can say `ENOSPC` only as `SIGBUS`, which the checker blamed. That, or `ENOSPC` from a read of the same descriptor, now counts as a refusal: only if that very mapping had unsaved stores, another node had some too, and the cluster was over 90% full. | **Looser,** and accepted only as the excuse of an open bug. The drill was right: the manual promises to keep such stores while the file is open, and these were to other bytes than the save's. The excuse is narrow, and nothing that was confirmed is lost. |

@@ -99,7 +99,7 @@ fn is_bus_error(fault: &Fault) -> bool {
     *fault == rustix::io::Errno::FAULT.into()
 }
 
-/// Whether only a lack of room would excuse the failure of a mapping, or of its descriptor's read.
+/// N441. Whether only a lack of room would excuse the failure of a mapping, or of its descriptor's read.
 pub(crate) fn claims_no_room_for_stores(history: &History, event: &Event) -> bool {
     let Some(fault) = event.fault().filter(|_| history.may_fill) else { return false };
     let is_its_error = match event.call {
