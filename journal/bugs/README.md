@@ -405,3 +405,4 @@ The *first audit of the code* is the [hostile reading of `d214d2e`](../open-bugs
 - [W53](W53-a-mapping-beside-a-write.md): A mapping fell short of a size that had been shown.
 - [W54 and K21](W54-an-inflated-size-at-a-stop.md): `lseek` gave an inflated size as its node went away.
 - [N440](N440-a-saved-file-was-taken-for-a-lost-one.md): After a crash, a saved file was taken for a lost one.
+- [N442](N442-a-closed-lock-failed-the-next-wait.md): A lock that had been closed failed the next wait for it.

@@ -66,12 +66,23 @@ pub(crate) struct Holding {
     pub is_lost: bool,
     /// Whether writes to other files that were made under these locks have been dropped, and no unlock has said so yet.
     pub has_dropped_writes: bool,
+    /// Its handle has been released, as the file's last. So none that is open now has relied on these locks.
+    pub is_left_behind: bool,
 }
 
 impl Holding {
     pub fn new(lease: LeaseId, handle: Handle, user: User) -> Holding {
         let (stamp, locks) = (lease.epoch, Vec::new());
-        Holding { lease, handle, user, stamp, locks, is_lost: false, has_dropped_writes: false }
+        Holding {
+            lease,
+            handle,
+            user,
+            stamp,
+            locks,
+            is_lost: false,
+            has_dropped_writes: false,
+            is_left_behind: false,
+        }
     }
 
     pub fn is_in_doubt(&self, lease: Option<LeaseId>) -> bool {

@@ -23,6 +23,9 @@ impl Locks {
     /// Gives up the locks that were taken through a handle which has been released.
     pub fn release(&self, handle: Handle, opened: Rc<OpenFile>) {
         let (locks, file) = (self.clone(), opened.file().clone());
+        for holding in file.locks.borrow_mut().all_mut().filter(|it| it.handle == handle) {
+            holding.is_left_behind = self.files.handles_of(&file).is_empty();
+        }
         file.releases.update(|releases| releases + 1);
         self.session.host().spawn(async move {
             locks.unlock_handle(handle, opened).await;

@@ -67,8 +67,11 @@ impl Session {
             let users = file.buffer.borrow().users();
             let has_only_strangers_writes =
                 || !users.is_empty() && users.iter().all(|&it| self.is_stranger_to(locked, Some(it)));
+            let is_done_with = holding.is_left_behind
+                && file.buffer.borrow().batches.is_empty()
+                && !larkfs_base::planted("closed-locks-fence-their-file");
             if self.any_acts_for(&users, locked, &holding)
-                || file.ino == locked.ino && !has_only_strangers_writes()
+                || file.ino == locked.ino && !has_only_strangers_writes() && !is_done_with
             {
                 self.fence_sparing(&file, Error::LockLost, |it| self.is_stranger_to(locked, it.author()));
             }

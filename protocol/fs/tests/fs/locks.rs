@@ -242,3 +242,33 @@ fn those_who_only_wait_for_a_lock_do_not_fail_when_their_neighbour_loses_it() {
         assert_eq!(ws[4].run(async move |fs| fs.put(early, Place::At(0), "own".into()).await), Ok(()));
     }
 }
+
+/// The lock goes only after its `close` has returned, and the node is cut off in between.
+#[test]
+fn a_lock_that_is_lost_after_its_close_fails_only_descriptors_that_were_open_under_it() {
+    for has_neighbour in [false, true] {
+        let (world, ws) = cluster(13, 5);
+        let ino = ws[0].save(Ino::ROOT, "counter", "one".into());
+        let (holder, neighbour) = (ws[4].map(ino), has_neighbour.then(|| ws[4].map(ino)));
+        ws[4].run(async move |fs| fs.lock(holder, whole(LockFamily::Flock, 1, true), true).await).unwrap();
+        ws[4].fill(ino, holder).unwrap();
+        let log = ws[4].open(ws[0].save(Ino::ROOT, "log", Bytes::new()), Access::Write);
+        ws[4].write(log, Place::At(0), "the unlock waits for this").unwrap();
+        world.isolate(&ws[4].computer);
+        ws[4].release(holder);
+        ws[1].contest_lock(ino, LockFamily::Flock);
+        let fs = ws[4].node.fs();
+        let next = ws[4].computer.spawn(async move {
+            let handle = fs.open(ino, Access::ReadWrite).await?;
+            fs.lock(handle, whole(LockFamily::Flock, 2, true), true).await?;
+            fs.put(handle, Place::At(0), "two".into()).await.and(fs.fsync(handle).await)
+        });
+        world.heal();
+        world.run_for(LEASE_ENDS);
+        assert_eq!(ws[4].count("client_locks_lost"), 1);
+        match neighbour {
+            Some(neighbour) => assert_eq!(write(&ws[4], neighbour, "stale"), LOST),
+            None => assert_eq!(next.take(), Some(Ok(()))),
+        }
+    }
+}
