@@ -1,4 +1,5 @@
-//! A late fragment on its writer's own disk, until its store has it.
+//! A late fragment on another disk, until its store has it: on its writer's own, or on that of a member of the group
+//! which the stripe has left out. So a store that has died costs a save one more fragment, and nobody need know that it is dead.
 //!
 //! If the store never says so, the copy stays as a stray, which repair hands to its owner or deletes. That must be the
 //! exception. Repair cannot tell an owner that lacks a fragment from one that has deleted it, and so brings dead segments back.
@@ -6,10 +7,21 @@
 use std::time::Duration;
 
 use futures::channel::oneshot;
-use larkfs_store::{footprint, room_for_users};
+use larkfs_base::{Level, NodeId};
+use larkfs_host::Class;
+use larkfs_map::Standing;
+use larkfs_store::{Keep, StopKeeping};
 use larkfs_stripe::Blocks;
 
 use crate::Log;
+use crate::place::Placement;
+
+/// The writer's own disk takes the last fragment once it is late by this fraction of what the others took.
+const OWN_DELAY_DIVISOR: u32 = 8;
+/// Another's does once it is late by this, and by half of what the later half of the stripe took to answer. That leaves out
+/// what they all spent in the writer's queue, and grows where links or disks are slow or uneven.
+const REMOTE_DELAY_MIN: Duration = Duration::from_millis(10);
+const KEEP_TIME_MAX: Duration = Duration::from_secs(20);
 
 /// To drop it leaves the copy to repair, if one has been begun.
 pub struct Keeping(oneshot::Sender<()>);
@@ -22,29 +34,41 @@ impl Keeping {
 }
 
 impl Log {
-    /// The future ends once the copy is on the disk, and never if the disk does not take it.
-    pub(crate) fn keep_after(
+    /// Who would keep the last fragment. It has no other of the stripe, so the loss of one machine still costs only one.
+    pub(crate) fn keeper(&self, placement: &Placement) -> Option<NodeId> {
+        let (me, map) = (self.0.view.me(), self.0.view.map());
+        let is_store_outside = !placement.nodes.contains(&me)
+            && map.members.get(&me).is_some_and(|it| it.standing == Standing::Serving);
+        if is_store_outside { Some(me) } else { placement.left_out.filter(|_| map.allows(Level(8))) }
+    }
+
+    /// For the last fragment of a stripe whose others `took` so long, and half of them only the `typical` time.
+    /// The future ends once the copy is on the keeper's disk, and never if that does not take it.
+    pub(crate) fn keep_if_late(
         &self,
-        delay: Duration,
+        keeper: NodeId,
+        [typical, took]: [Duration; 2],
         blocks: Blocks,
         group_version: u64,
+        class: Class,
     ) -> (Keeping, impl Future<Output = ()> + use<>) {
-        let (log, (release, mut released), (tell, kept)) =
-            (self.clone(), oneshot::channel(), oneshot::channel());
+        let (view, (release, mut released), (tell, kept)) =
+            (self.0.view.clone(), oneshot::channel(), oneshot::channel());
+        let (delay, meter) = match keeper == view.me() {
+            true => (took / OWN_DELAY_DIVISOR, "log_fragments_kept"),
+            false => (REMOTE_DELAY_MIN + (took - typical) / 2, "log_fragments_sent_elsewhere"),
+        };
         // A write cannot be called off, so this must outlive the save in order to undo it.
         self.0.view.host().spawn(async move {
-            let (view, fragment) = (&log.0.view, blocks.fragment());
+            let (rpc, keep) = (view.rpc(), Keep { fragment: blocks.fragment(), group_version });
             if view.host().timeout(delay, &mut released).await.is_err()
-                && let Some(store) = log.0.store.get()
-                && room_for_users(view, store.space(), 0.0) >= footprint(fragment.blocks())
-                && store.restore(blocks).await.is_ok()
+                && let Ok((Ok(()), _)) =
+                    rpc.call_with_body(keeper, class, &keep, blocks.into_body(), KEEP_TIME_MAX).await
             {
-                view.host().meters().add("log_fragments_kept", 1);
+                view.host().meters().add(meter, 1);
                 let _or_nobody_waits = tell.send(());
-                // Under another version, the slot may have become this node's.
-                let version = || view.map().group(fragment.segment.group).map(|group| group.version);
-                if released.await.is_ok() && version() == Some(group_version) {
-                    store.delete(vec![fragment]).await;
+                if released.await.is_ok() {
+                    let _or_left_to_repair = rpc.call(keeper, &StopKeeping(keep), KEEP_TIME_MAX).await;
                 }
             }
         });

@@ -57,6 +57,8 @@ pub struct Placement {
     /// Those that the stripe could not go round, although they are down or slow.
     pub down: Vec<NodeId>,
     pub slow: Vec<NodeId>,
+    /// The best of the group's other members, if that is fit to keep a fragment for one that is late.
+    pub left_out: Option<NodeId>,
 }
 
 #[derive(Debug, Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
@@ -305,6 +307,7 @@ impl Chooser<'_> {
             // Fewer fragments are longer, and so rule out more members.
             return self.offer(id, group, bytes_among(with_slow));
         };
+        let left_out = ranked.get(count).filter(|it| it.0 == Fitness::Good).map(|it| group.slots[it.2].node);
         ranked.truncate(count);
 
         let slots = ranked.iter().fold(0, |slots, &(_, _, slot)| slots | 1 << slot);
@@ -331,6 +334,7 @@ impl Chooser<'_> {
             left_behind,
             down,
             slow,
+            left_out,
         };
         let all_remote = own_slot.is_none() || !self.prefers_own_disk();
         let discount = if self.stay == Some(id) { STAY_DISCOUNT } else { 0.0 };

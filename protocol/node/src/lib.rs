@@ -117,7 +117,6 @@ impl Node {
             }
         };
         cache.add_store(&store);
-        log.add_store(&store);
         let sharer = store.clone();
         membership.replicas().share_disk(move |metadata_bytes| sharer.share_with_metadata(metadata_bytes));
         let reserver = store.clone();

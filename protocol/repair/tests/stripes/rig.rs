@@ -202,7 +202,6 @@ fn boot(computer: Computer, map: &ClusterMap) -> Node {
         let store = Store::open(&view, capacity_bytes).await.unwrap();
         Repair::start(&view, &store, seconds(600));
         let log = Log::start(&view);
-        log.add_store(&store);
         Node { computer, log, view, store }
     })
 }

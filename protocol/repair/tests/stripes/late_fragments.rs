@@ -1,0 +1,122 @@
+//! A writer that has a fragment of the stripe itself, and sends a late one to a member that the stripe has left out.
+
+use std::time::Duration;
+
+use larkfs_base::{Level, MIB, Segment, ShardId};
+use larkfs_host::Class;
+use larkfs_log::Seniority;
+use larkfs_store::{Keep, StopKeeping};
+use larkfs_stripe::Fragment;
+
+use crate::rig::{Rig, contents, id, seconds};
+
+const STORES: usize = 12;
+const WRITER: usize = 1;
+
+fn rig_at(level: Level) -> Rig {
+    let mut rig = Rig::roomy(STORES, 0);
+    rig.edit(|map| map.level = level);
+    rig.nodes.iter().for_each(|node| node.computer.set_link_rate(Some(1_000_000_000)));
+    rig
+}
+
+/// Saves so many segments at once.
+fn save(rig: &Rig, count: usize, len: usize) -> (Vec<Segment>, Duration) {
+    let (began, log) = (rig.world.now(), rig.nodes[WRITER].log.clone());
+    let segments = rig.nodes[WRITER].computer.run(async move {
+        let (data, seniority) = (contents(len), Seniority::default());
+        let saves = (0..count).map(|_| log.save(ShardId(0), data.clone().into(), Class::Save, &seniority));
+        futures::future::try_join_all(saves).await.unwrap().iter().map(|saved| saved.segment()).collect()
+    });
+    (segments, rig.world.now() - began)
+}
+
+fn sent_elsewhere(rig: &Rig) -> u64 {
+    let meters = rig.nodes[WRITER].view.host().meters().read();
+    meters.counters.get("log_fragments_sent_elsewhere").copied().unwrap_or(0)
+}
+
+fn holders(rig: &Rig, fragment: Fragment) -> Vec<usize> {
+    (0..=STORES).filter(|&index| rig.nodes[index].store.has(fragment)).collect()
+}
+
+/// A segment, and its fragment that `late` has yet to get.
+fn save_beside(rig: &Rig, late: usize) -> (Segment, Fragment) {
+    let meets_it = |_| {
+        let segment = save(rig, 1, 2 * MIB).0[0];
+        Some((segment, Fragment::all_of(segment).find(|&it| rig.owner(it) == late)?))
+    };
+    (0..20).find_map(meets_it).expect("no stripe has included it")
+}
+
+#[test]
+fn a_silent_death_adds_little_to_a_save_whose_fragments_are_still_all_on_different_disks() {
+    for (count, len) in [(1, 64_000), (2, 5 * MIB / 2), (6, 8 * MIB)] {
+        let mut met = 0;
+        for victim in 2..=STORES {
+            let rig = rig_at(Level(8));
+            let usual = save(&rig, count, len).1;
+            assert_eq!(sent_elsewhere(&rig), 0, "a healthy store was taken to be late");
+            rig.nodes[victim].computer.lose_power();
+            let (segments, took) = save(&rig, count, len);
+            assert!(
+                took < usual + Duration::from_millis(75),
+                "{count} of {len} bytes: {took:?} against {usual:?}"
+            );
+            for segment in segments {
+                let mut disks = Vec::from_iter(Fragment::all_of(segment).flat_map(|it| holders(&rig, it)));
+                disks.sort();
+                disks.dedup();
+                assert_eq!(disks.len(), segment.layout.fragments());
+            }
+            met += sent_elsewhere(&rig);
+        }
+        assert!(met > 0, "no save of {len} bytes has met the victim");
+    }
+}
+
+#[test]
+fn such_a_save_outlives_a_power_cut_and_then_the_loss_of_its_writer_and_another_store() {
+    let mut rig = rig_at(Level(8));
+    rig.nodes[2].computer.lose_power();
+    let (segment, late) = save_beside(&rig, 2);
+    (0..=STORES).for_each(|index| rig.nodes[index].computer.lose_power());
+    (0..=STORES).for_each(|index| rig.switch_on(index));
+    assert!(matches!(holders(&rig, late)[..], [keeper] if keeper != 2));
+    let owners = Vec::from_iter(Fragment::all_of(segment).map(|it| rig.owner(it)));
+    let other = owners.into_iter().find(|&owner| owner > 2).unwrap();
+    [WRITER, other].into_iter().for_each(|index| rig.switch_off(index));
+    rig.run_for(seconds(120));
+    assert_eq!(rig.sound_fragments(segment), segment.layout.data_fragments());
+    assert_eq!(holders(&rig, late), [2]);
+}
+
+#[test]
+fn the_copy_goes_as_soon_as_a_slow_store_has_the_fragment() {
+    let rig = rig_at(Level(8));
+    rig.nodes[2].computer.set_disk_latency(Duration::from_millis(60));
+    let (_, late) = save_beside(&rig, 2);
+    assert!(matches!(holders(&rig, late)[..], [keeper] if keeper != 2));
+    rig.world.run_for(Duration::from_millis(400));
+    assert_eq!(holders(&rig, late), [2]);
+}
+
+#[test]
+fn but_not_from_a_keeper_whose_group_has_changed() {
+    let mut rig = rig_at(Level(8));
+    rig.nodes[2].computer.lose_power();
+    let (_, fragment) = save_beside(&rig, 2);
+    let (keeper, rpc) = (holders(&rig, fragment)[0], rig.nodes[WRITER].view.rpc().clone());
+    rig.edit(|map| map.groups[0].version += 1);
+    let stop = StopKeeping(Keep { fragment, group_version: 1 });
+    rig.nodes[WRITER].computer.run(async move { rpc.call(id(keeper), &stop, seconds(1)).await }).unwrap();
+    assert_eq!(holders(&rig, fragment), [keeper]);
+}
+
+#[test]
+fn no_store_is_asked_to_keep_a_fragment_before_level_8() {
+    let rig = rig_at(Level(7));
+    rig.nodes[2].computer.set_disk_latency(Duration::from_millis(60));
+    let (_, late) = save_beside(&rig, 2);
+    assert_eq!((holders(&rig, late), sent_elsewhere(&rig)), (vec![2], 0));
+}
