@@ -1,6 +1,7 @@
 # A save need not wait for a dead onlooker
 
-**Outcome: built, measured, and not yet in.** `70d3bd73` has it, and `941db205` takes it out, because speed work waits until the mount has no wrong answer with a cure to try.
+`70d3bd73` first had this, and `941db205` took it out until the mount's wrong answers were ended. It is back with the same rules. In the model of Linux, with five nodes and a silent victim,
+the save after a lister's death takes 4.6 simulated ms and that after a reader's 4.2, where both took 1,804 (`lab/kernel`'s `onlookers.rs`). The figures below are those of `70d3bd73`.
 
 ## The problem
 A change first recalls the tokens that it makes false, and waits for the lease of a holder that has died. So a save waited 1.9 s if the dead machine had merely listed its directory, or read the scene.

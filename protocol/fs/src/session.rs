@@ -21,6 +21,7 @@
 //! | `displaced` | Keeping out the late changes of a lock's former holder. |
 //! | `move_turns` | Asking for a turn at moving directories. |
 //! | `older_askers` | Saving a file for a machine that has the default mount. |
+//! | `onlooker` | Giving back the tokens of a file that another node is likely to change. |
 //! | `sweep` | Giving back idle tokens, and leaving the rolls of idle shards. |
 
 mod cached;
@@ -34,6 +35,7 @@ mod lineages;
 mod lock_users;
 mod move_turns;
 mod older_askers;
+mod onlooker;
 mod openers;
 mod pins;
 mod recall;
@@ -98,6 +100,8 @@ struct State {
     invalidations: PendingInvalidations,
     recalls_in_hand: RefCell<BTreeMap<(ShardId, Serial), RecallAnswer>>,
     pins: pins::Pins,
+    /// The files whose last lookup brought no token for the name.
+    withheld_files: RefCell<BTreeSet<Ino>>,
     sweeping: Cell<bool>,
     /// Whether a task is cutting the token table down to its bound.
     evicting: Cell<bool>,
@@ -133,6 +137,7 @@ impl Session {
             invalidations: PendingInvalidations::new(view.host()),
             recalls_in_hand: RefCell::default(),
             pins: pins::Pins::default(),
+            withheld_files: RefCell::default(),
             sweeping: Cell::new(false),
             evicting: Cell::new(false),
             unsure_files: RefCell::default(),

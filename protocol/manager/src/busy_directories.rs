@@ -14,11 +14,12 @@ use std::time::Duration;
 
 use larkfs_base::{Ino, Instant, NodeId};
 
+use crate::bursts::Bursts;
+
 /// A node gets the token again once no other node has changed the directory for this long.
 const QUIET_TIME: Duration = Duration::from_secs(30);
-/// A node that asks this often between two changes, with no pause of [`BURST_PAUSE_MAX`], costs more than its recall would.
+/// A node that asks this often in one burst between two changes costs more than its recall would.
 const REFUSALS_MAX: u32 = 16;
-const BURST_PAUSE_MAX: Duration = Duration::from_millis(100);
 /// For one shard. Changes in any further directories pay for their recalls.
 const DIRECTORIES_MAX: usize = 4096;
 
@@ -35,8 +36,8 @@ struct Changes {
     last_changer: Option<NodeId>,
     busy_until: Instant,
     busy_for_last_changer_until: Instant,
-    /// Since the last change: how many each node has had in its latest burst, and when the last was.
-    refusals: BTreeMap<NodeId, (u32, Instant)>,
+    /// Since the last change.
+    refusals: Bursts,
 }
 
 impl BusyDirectories {
@@ -52,13 +53,13 @@ impl BusyDirectories {
                 changes.busy_for_last_changer_until = changes.busy_until;
             }
             changes.busy_until = busy_until;
-            changes.refusals.clear();
+            changes.refusals = Bursts::default();
         } else if must_recall && has_room {
             let changes = Changes {
                 last_changer: changer,
                 busy_until,
                 busy_for_last_changer_until: now,
-                refusals: BTreeMap::new(),
+                refusals: Bursts::default(),
             };
             self.directories.insert(dir, changes);
         }
@@ -66,11 +67,10 @@ impl BusyDirectories {
 
     pub fn refuses(&mut self, dir: Ino, node: NodeId, now: Instant) -> bool {
         let is_busy = self.is_busy_for(dir, node, now);
-        self.directories.get_mut(&dir).filter(|_| is_busy).is_some_and(|changes| {
-            let (count, last) = changes.refusals.entry(node).or_default();
-            (*count, *last) = (if now - *last > BURST_PAUSE_MAX { 1 } else { *count + 1 }, now);
-            *count <= REFUSALS_MAX
-        })
+        self.directories
+            .get_mut(&dir)
+            .filter(|_| is_busy)
+            .is_some_and(|changes| changes.refusals.count(node, now) <= REFUSALS_MAX)
     }
 
     fn is_busy_for(&self, dir: Ino, node: NodeId, now: Instant) -> bool {

@@ -26,6 +26,7 @@ use crate::vnodes::Role;
 /// The kernel checks who may write only in these.
 const XATTR_NAMESPACES: [&str; 4] = ["user.", "trusted.", "security.", ACLS];
 const ACLS: &str = "system.posix_acl_";
+const WALKS_PER_QUESTION: u8 = 128;
 
 impl Vfs {
     /// `read` and `lseek` name their handle.
@@ -50,7 +51,7 @@ impl Vfs {
         fh.and_then(|_| self.pages.of(vnode)).inspect(|pages| pages.padding.note_reader(origin.thread));
         if attr.kind == Kind::Directory {
             if !self.client.is_exact(&attr) {
-                attr = Box::pin(self.with_times_for(origin, attr)).await?;
+                attr = Box::pin(self.with_times_for(origin, vnode, attr)).await?;
             }
             self.follow_if_moved(vnode, &attr);
             // If its `RENAME` failed so, the kernel would drop the old name, and `getcwd` would fail there.
@@ -91,12 +92,18 @@ impl Vfs {
     }
 
     /// No token covers the times of a directory that others keep changing. Every walk through it sends a `GETATTR`, but
-    /// only a `stat` is worth a call to its manager.
-    async fn with_times_for(&self, origin: Origin, dir: Attr) -> Result<Attr> {
-        match self.kernel.system_call(origin).await {
-            SystemCall::Stat | SystemCall::Unknown { .. } => Ok(self.client.getattr_afresh(dir.ino).await?),
-            _ => Ok(dir),
+    /// only a `stat` is worth a call to its manager. A few walks ask too, so that a node that makes many is given the token.
+    async fn with_times_for(&self, origin: Origin, vnode: Vnode, dir: Attr) -> Result<Attr> {
+        let is_turn = self.vnodes.with(vnode, |known| {
+            known.uncovered_walks = (known.uncovered_walks + 1) % WALKS_PER_QUESTION;
+            known.uncovered_walks == 0
+        });
+        if is_turn
+            || matches!(self.kernel.system_call(origin).await, SystemCall::Stat | SystemCall::Unknown { .. })
+        {
+            return Ok(self.client.getattr_afresh(dir.ino).await?);
         }
+        Ok(dir)
     }
 
     async fn present_attr(&self, vnode: Vnode) -> Result<Attr> {

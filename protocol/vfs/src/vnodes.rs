@@ -111,6 +111,8 @@ pub(crate) struct Known {
     pub unlinks: u32,
     /// Lookups of `place` since it was last lent.
     pub sightings: u8,
+    /// Walks through a directory while no token has covered its times.
+    pub uncovered_walks: u8,
 }
 
 impl Known {
@@ -145,6 +147,7 @@ impl Known {
             moved_from: None,
             unlinks: 0,
             sightings: 0,
+            uncovered_walks: 0,
         }
     }
 

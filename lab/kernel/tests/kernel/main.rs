@@ -11,6 +11,7 @@ mod loads;
 mod long_waits;
 mod movers;
 mod names;
+mod onlookers;
 mod order;
 mod overtaken;
 mod partings;

@@ -18,6 +18,7 @@ mod locks;
 mod lost_writes;
 mod making_room;
 mod model;
+mod onlookers;
 mod other_bytes;
 mod other_writers;
 mod overtaken;
