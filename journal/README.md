@@ -54,7 +54,8 @@ Read these first.
 - [resumed-leases.md](resumed-leases.md): After a pause, a node confirms its lease before a new lock relies on it.
 - [failover.md](failover.md): A death costs about 2 s for the calls that need the dead node, and little for others. The entry also lists the bugs that these measurements found.
 - [failover-under-load.md](failover-under-load.md): Slow failovers on a full host came from the scheduler and not from the disk. Threads that sync now run first, and elections use datagrams.
-- [onlookers.md](onlookers.md): Withholding tokens from file browsers cuts the wait for a dead one from 1.9 s to nothing. It is built and measured, and not yet in.
+- [onlookers.md](onlookers.md): Withholding tokens from file browsers cuts the wait for a dead one from 1.9 s to nothing.
+- [residents.md](residents.md): A manager records what its own node does not use, so that a save waits only for its successor's election.
 - [cost-of-a-death.md](cost-of-a-death.md): A shard that moves just as a node dies waits for that node's lease, so shards now move less. A lease of one second was tried and not kept.
 
 ## Sick, absent and lost machines

@@ -46,5 +46,4 @@ The suites `fs`, `kernel`, `simulated` and `mount` passed with it, and so did 16
 
 ## What is left
 - **The first two saves** in a directory that has been quiet for 20 minutes still wait. So does a save over a scene that the dead node had open, or had asked about in a burst. Saves in place were not timed apart.
-- **A dead manager** costs 1.9 s if its own client was on the shard's roll, and about 0.1 s if it is killed when it is not. `ea180212` took 0.07 to 0.15 s in this benchmark, or 0.3 s on a starved host, and so did the new mount in 14 of 18 runs whose fault came after 4 s.
-  So the new mount is worse here. The likely cause, from reading the code, is `keep_moves_announced`: every 20 s it puts a node on the rolls for the directories that its kernel has. The cure is to record which directories a manager's own client uses, so that its successor blocks only those.
+- **A dead manager** has [an entry of its own](residents.md).

@@ -8,4 +8,4 @@ A save waits 1.7 to 2.1 s if a dead machine had merely listed its directory. The
 The evidence: `onlookers.md`; 941db205.
 
 ## State
-Open. No fix has been tried since, and `make test` has no test that is marked for it.
+Fixed for [a lister and a reader](../onlookers.md). [A manager](../residents.md) now costs its election, which is still over the target.

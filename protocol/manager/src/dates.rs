@@ -168,7 +168,7 @@ impl Manager {
         let age = self.present_for(submit).since(written);
         let is_from_earlier_term = age > self.host().now() - self.uses.term_began;
         if is_from_earlier_term {
-            self.unblocked.wait_until(|| self.roll_called.get()).await;
+            self.await_roll_call_for(ino).await;
             let mut readers = self.audience(Token::Inode(ino), submit.lease).await;
             if age >= STAY_ON_ROLL_MIN {
                 let map = self.view.map();
@@ -176,6 +176,8 @@ impl Manager {
                 let others = leases.filter(|&it| it != submit.lease && map.is_live(it));
                 readers.extend(others.map(|lease| (lease, vec![Token::Inode(ino)])));
             }
+            // It has had no token of the file, and any read that it has asked for beside this writer is on record.
+            readers.retain(|it, _| self.roll_called.get() || !self.former_resident.is(it.node));
             self.recall(readers).await;
         }
     }

@@ -78,7 +78,7 @@ impl Manager {
             && !self.roll_called.get()
             && self.tip(|state| state.marks(ino).any(|it| it != opener)).await
         {
-            self.unblocked.wait_until(|| self.roll_called.get()).await;
+            self.await_roll_call_for(ino).await;
             self.strike_off_absentees().await?;
         }
         let mut holders = self.lingering.others(ino, opener);
@@ -109,7 +109,7 @@ impl Manager {
 
     /// Returns whether all who answered have saved everything. The `asker` sees to its own writes.
     pub(crate) async fn drain(self: Rc<Self>, ino: Ino, asker: LeaseId) -> Result<bool, Redirect> {
-        self.unblocked.wait_until(|| self.roll_called.get()).await;
+        self.await_roll_call_for(ino).await;
         let marks =
             self.tip(|state| Vec::from_iter(state.marks(ino).filter(|&it| state.is_on_roll(it)))).await;
         let mut holders = self.readers(ino, Token::Unsaved(ino));

@@ -47,7 +47,7 @@ impl<'a> Facts<'a> {
     pub fn inode(&mut self, ino: Ino, from: u64, extents_max: usize) -> Result<usize, Refusal> {
         let view = self.applied.view(ino, from, extents_max)?;
         self.manager.host().charge(Work::RecordsRead(view.xattrs.len()));
-        if !self.manager.roll_called.get() {
+        if !self.manager.is_roll_called_for(self.applied, ino) {
             self.manager.write_tokens.presume(ino, self.applied.marks(ino).collect());
         }
         if view.attr.kind == Kind::File && self.manager.is_first_read_due(self.applied, ino, self.asker) {

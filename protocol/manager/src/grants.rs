@@ -12,8 +12,8 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::ops::Bound;
 
 use fixedbitset::FixedBitSet;
-use larkfs_base::LeaseId;
-use larkfs_meta::Token;
+use larkfs_base::{Ino, LeaseId};
+use larkfs_meta::{Name, Token};
 use slab::Slab;
 
 const TOKENS_PER_SWEEP_STEP: usize = 4096;
@@ -60,6 +60,15 @@ impl Grants {
     pub fn holders_of(&self, token: &Token) -> impl Iterator<Item = LeaseId> + use<'_> {
         let numbers = self.tokens.get(token).into_iter().flat_map(|granted| granted.holders.ones());
         numbers.filter_map(|number| Some(self.holders.get(number)?.lease))
+    }
+
+    /// The directory's names that have any holder.
+    pub fn names_in(&self, dir: Ino) -> impl Iterator<Item = &Token> {
+        let first = Token::Name(dir, Name::new(&[1]).expect("it is a name"));
+        self.tokens
+            .range(first..)
+            .map(|(token, _)| token)
+            .take_while(move |it| matches!(it, Token::Name(of, _) if *of == dir))
     }
 
     pub fn insert(&mut self, token: &Token, lease: LeaseId, count: u64) {

@@ -96,6 +96,7 @@ impl Manager {
         let prepared = self.commit_then(
             Seniority(prepare.now, prepare.transaction.coordinator),
             None,
+            None,
             |draft| {
                 draft.stamp = prepare.stamp;
                 let prepared = draft.prepare(ticket, prepare.transaction, &prepare.steps)?;

@@ -6,7 +6,7 @@ use std::marker::PhantomData;
 use std::time::Duration;
 
 use larkfs_base::{Epoch, Ino, NodeId, Segment, SegmentId, Span};
-use larkfs_meta::{Attr, ChangeId, Entry, Name, Serial, Writers, Xattrs};
+use larkfs_meta::{Attr, ChangeId, Entry, Name, Serial, Term, Writers, Xattrs};
 
 use crate::contents::Contents;
 use crate::inodes::Orphan;
@@ -15,7 +15,8 @@ use crate::locks::HeldLock;
 use crate::pending::Replacement;
 use crate::undo::{Held, Known};
 use crate::{
-    Decision, Enrolment, Intent, Link, Loss, LossSummary, Piece, Receipt, Reversion, Ticket, Usage, Version,
+    Decision, Disclaimer, Enrolment, Intent, Link, Loss, LossSummary, Piece, Receipt, Reversion, Ticket,
+    Usage, Version,
 };
 
 pub(crate) struct Key<V> {
@@ -230,6 +231,16 @@ pub(crate) fn epoch() -> Key<Epoch> {
 /// See [`State::quiet_time`](crate::State::quiet_time). Since level 8.
 pub(crate) fn quiet_time() -> Key<Duration> {
     Key::new(b'@').bytes(b"q")
+}
+
+/// Whose [disclaimers](crate::Disclaimer) hold, and in which term they were made. Since level 8.
+pub(crate) fn resident() -> Key<(NodeId, Term)> {
+    Key::new(b'@').bytes(b"o")
+}
+
+/// Since level 8.
+pub(crate) fn disclaimer(ino: Ino) -> Key<Disclaimer> {
+    Key::new(b'@').bytes(b"d").family().number(ino.0)
 }
 
 pub(crate) fn held() -> Key<Held> {

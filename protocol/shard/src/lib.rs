@@ -22,6 +22,7 @@
 //! | `revival`, `reversion` | bringing a deleted or overwritten file back from a snapshot, without moving its bytes |
 
 mod contents;
+mod disclaimers;
 mod draft;
 mod extents;
 mod imports;
@@ -52,6 +53,7 @@ mod undo;
 mod writers;
 
 pub use contents::EarlyRead;
+pub use disclaimers::Disclaimer;
 pub use draft::{Draft, Effects, Obstacle, State};
 pub use imports::WholeInode;
 pub use inodes::{Newborn, founding_batch, serials_per_allotment, skip_serials};

@@ -59,3 +59,9 @@ fn a_save_does_not_wait_for_a_machine_that_had_listed_its_directory() {
 fn nor_for_one_that_had_read_the_scene() {
     assert!(time_of_save(false, |it| drop(it.run(read))) < Duration::from_millis(100));
 }
+
+#[test]
+fn nor_for_the_lease_of_one_that_had_managed_the_directory() {
+    assert!(time_of_save(true, |_| ()) < Duration::from_secs(1));
+    assert!(time_of_save(true, |it| it.run(browse)) < Duration::from_secs(1));
+}

@@ -30,6 +30,7 @@ mod random;
 mod reads;
 mod renames;
 mod repeated_recalls;
+mod residents;
 mod rights;
 mod roll_calls;
 mod shorthand;
