@@ -30,6 +30,8 @@ pub struct Figures {
     /// Where the time of a save goes, on average.
     save_calls_s: CallTimes,
     slowest_hundredth_calls_s: CallTimes,
+    /// The slowest hundredth of the saves, in the order in which they began, each with where its time went.
+    slowest_saves: Vec<(Span, CallTimes)>,
     pack_load: Latency,
     /// The one that all readers begin with, at the same instant.
     first_pack_load: Latency,
@@ -151,6 +153,7 @@ impl Figures {
             reread_mb: megabytes(spared.iter().filter_map(|outcome| outcome.log.reread_bytes).sum()),
             save_calls_s: mean_calls(spared, 0.0),
             slowest_hundredth_calls_s: mean_calls(spared, save.p99_s),
+            slowest_saves: slow_saves(spared, save.p99_s),
             pack_load,
             first_pack_load: Latency::of(first_loads.map(|task| task.took_s)),
             save_p99_to_wire: wire(shape.save_bytes).map(|wire| save.p99_s / (wire * SAVE_OVERHEAD)),
@@ -193,12 +196,18 @@ fn is_load(task: &Span) -> bool {
     task.what == LOAD
 }
 
-/// Of the saves that took at least `least_s`.
-fn mean_calls(outcomes: &[Outcome], least_s: f64) -> CallTimes {
+/// Those that took at least `least_s`.
+fn slow_saves(outcomes: &[Outcome], least_s: f64) -> Vec<(Span, CallTimes)> {
     let tasks = outcomes.iter().flat_map(|outcome| outcome.log.tasks.iter().zip(&outcome.log.task_calls));
-    let saves: Vec<_> = tasks.filter(|(task, _)| is_save(task) && task.took_s >= least_s).collect();
-    let mut means = CallTimes::new();
-    for (call, seconds) in saves.iter().flat_map(|(_, calls)| *calls) {
+    let slow = tasks.filter(|(task, _)| is_save(task) && task.took_s >= least_s);
+    let mut saves = Vec::from_iter(slow.map(|(task, calls)| (*task, calls.clone())));
+    saves.sort_by(|a, b| a.0.began_s.total_cmp(&b.0.began_s));
+    saves
+}
+
+fn mean_calls(outcomes: &[Outcome], least_s: f64) -> CallTimes {
+    let (saves, mut means) = (slow_saves(outcomes, least_s), CallTimes::new());
+    for (call, seconds) in saves.iter().flat_map(|(_, calls)| calls) {
         *means.entry(call).or_default() += seconds / saves.len() as f64;
     }
     means
