@@ -4,6 +4,7 @@
 //! If the store never says so, the copy stays as a stray, which repair hands to its owner or deletes. That must be the
 //! exception. Repair cannot tell an owner that lacks a fragment from one that has deleted it, and so brings dead segments back.
 
+use std::cell::Cell;
 use std::time::Duration;
 
 use futures::channel::oneshot;
@@ -18,10 +19,31 @@ use crate::place::Placement;
 
 /// The writer's own disk takes the last fragment once it is late by this fraction of what the others took.
 const OWN_DELAY_DIVISOR: u32 = 8;
-/// Another's does once it is late by this, and by half of what the later half of the stripe took to answer. That leaves out
-/// what they all spent in the writer's queue, and grows where links or disks are slow or uneven.
-const REMOTE_DELAY_MIN: Duration = Duration::from_millis(10);
 const KEEP_TIME_MAX: Duration = Duration::from_secs(20);
+const SLACK_MIN: Duration = Duration::from_millis(10);
+/// The copy must still have time to arrive before its stripe is given up.
+const SLACK_MAX: Duration = Duration::from_millis(160);
+/// So about one stripe in twenty sends a needless copy, while the slack is between its bounds.
+const SLACK_DECAY_DIVISOR: u32 = 32;
+
+/// How late a fragment may be before a copy crosses the wire. Overloaded machines answer unevenly, and copies would only add
+/// to their load. So this doubles whenever a store has answered sooner than the copy of its fragment. A dead store never does.
+#[derive(Default)]
+pub struct Slack(Cell<Duration>);
+
+impl Slack {
+    fn time(&self) -> Duration {
+        self.0.get().max(SLACK_MIN)
+    }
+
+    fn note_needless_copy(&self) {
+        self.0.set(SLACK_MAX.min(self.time() * 2));
+    }
+
+    fn note_timely_fragment(&self) {
+        self.0.update(|time| time - time / SLACK_DECAY_DIVISOR);
+    }
+}
 
 /// To drop it leaves the copy to repair, if one has been begun.
 pub struct Keeping(oneshot::Sender<()>);
@@ -52,24 +74,30 @@ impl Log {
         group_version: u64,
         class: Class,
     ) -> (Keeping, impl Future<Output = ()> + use<>) {
-        let (view, (release, mut released), (tell, kept)) =
-            (self.0.view.clone(), oneshot::channel(), oneshot::channel());
-        let (delay, meter) = match keeper == view.me() {
+        let (log, (release, mut released), (tell, kept)) =
+            (self.clone(), oneshot::channel(), oneshot::channel());
+        let is_own = keeper == self.0.view.me();
+        let (delay, meter) = match is_own {
             true => (took / OWN_DELAY_DIVISOR, "log_fragments_kept"),
-            false => (REMOTE_DELAY_MIN + (took - typical) / 2, "log_fragments_sent_elsewhere"),
+            // That leaves out what they all spent in the writer's queue, and grows where links or disks are uneven.
+            false => (self.0.slack.time() + (took - typical) / 2, "log_fragments_sent_elsewhere"),
         };
         // A write cannot be called off, so this must outlive the save in order to undo it.
         self.0.view.host().spawn(async move {
+            let (view, slack) = (&log.0.view, &log.0.slack);
+            if view.host().timeout(delay, &mut released).await.is_ok() {
+                return slack.note_timely_fragment();
+            }
             let (rpc, keep) = (view.rpc(), Keep { fragment: blocks.fragment(), group_version });
-            if view.host().timeout(delay, &mut released).await.is_err()
-                && let Ok((Ok(()), _)) =
-                    rpc.call_with_body(keeper, class, &keep, blocks.into_body(), KEEP_TIME_MAX).await
-            {
-                view.host().meters().add(meter, 1);
-                let _or_nobody_waits = tell.send(());
-                if released.await.is_ok() {
-                    let _or_left_to_repair = rpc.call(keeper, &StopKeeping(keep), KEEP_TIME_MAX).await;
-                }
+            let reply = rpc.call_with_body(keeper, class, &keep, blocks.into_body(), KEEP_TIME_MAX).await;
+            let Ok((Ok(()), _)) = reply else { return };
+            view.host().meters().add(meter, 1);
+            if tell.send(()).is_err() && !is_own {
+                view.host().meters().add("log_needless_copies", 1);
+                slack.note_needless_copy();
+            }
+            if released.await.is_ok() {
+                let _or_left_to_repair = rpc.call(keeper, &StopKeeping(keep), KEEP_TIME_MAX).await;
             }
         });
         (Keeping(release), async {

@@ -39,6 +39,8 @@ const OWN_EXCESS_MAX: f64 = 1.0;
 /// On the same scale. A fragment takes a loading node's link from its reads, and waits behind them. It is
 /// less than the above, so that what others send to a writer instead leaves it room for its own.
 const LOADING_COST: f64 = 0.8;
+/// On the same scale, for a store that has yet to answer a put whose save has gone on without it. It may have died.
+const STRAGGLING_COST: f64 = 2.0;
 /// Disks that are emptier than this are no keener to be level.
 const EMPTY_FILL: f64 = 0.05;
 /// For each fragment, on the same scale. Strangers look cheap, as nothing is known against them.
@@ -425,6 +427,7 @@ impl Chooser<'_> {
         let chance = self.view.host().random(|random| random.random_range(0.0..CHANCE));
         let peer = self.peers.get(node);
         let delay = peer.lateness(self.now) / 2.0 + peer.loading(self.now) * LOADING_COST;
-        self.excess(node) + delay + chance - discount
+        let straggling = if peer.stragglers > 0 { STRAGGLING_COST } else { 0.0 };
+        self.excess(node) + delay + straggling + chance - discount
     }
 }

@@ -31,9 +31,12 @@ fn save(rig: &Rig, count: usize, len: usize) -> (Vec<Segment>, Duration) {
     (segments, rig.world.now() - began)
 }
 
+fn count(rig: &Rig, meter: &str) -> u64 {
+    rig.nodes[WRITER].view.host().meters().read().counters.get(meter).copied().unwrap_or(0)
+}
+
 fn sent_elsewhere(rig: &Rig) -> u64 {
-    let meters = rig.nodes[WRITER].view.host().meters().read();
-    meters.counters.get("log_fragments_sent_elsewhere").copied().unwrap_or(0)
+    count(rig, "log_fragments_sent_elsewhere")
 }
 
 fn holders(rig: &Rig, fragment: Fragment) -> Vec<usize> {
@@ -73,6 +76,42 @@ fn a_silent_death_adds_little_to_a_save_whose_fragments_are_still_all_on_differe
         }
         assert!(met > 0, "no save of {len} bytes has met the victim");
     }
+}
+
+#[test]
+fn no_stripe_is_sent_again_for_a_store_that_is_found_dead_while_the_rest_is_on_its_way() {
+    for victim in 2..=STORES {
+        let rig = rig_at(Level(8));
+        rig.nodes[victim].computer.lose_power();
+        rig.nodes[WRITER].computer.set_link_rate(Some(100_000_000));
+        let segments = save(&rig, 2, 8 * MIB).0;
+        assert_eq!(count(&rig, "log_abandoned_stripes"), 0);
+        assert!(segments.into_iter().flat_map(Fragment::all_of).all(|it| holders(&rig, it).len() == 1));
+    }
+}
+
+#[test]
+fn the_next_saves_go_round_a_store_that_is_late_before_it_counts_as_silent() {
+    let rig = rig_at(Level(8));
+    rig.nodes[2].computer.lose_power();
+    save_beside(&rig, 2);
+    (0..5).for_each(|_| drop(save(&rig, 1, 2 * MIB)));
+    assert_eq!(sent_elsewhere(&rig), 1);
+}
+
+#[test]
+fn few_copies_are_sent_in_vain_where_all_stores_answer_unevenly() {
+    const SAVES: usize = 200;
+    let rig = rig_at(Level(8));
+    rig.nodes.iter().for_each(|node| node.computer.steady_disk());
+    for turn in 0..SAVES {
+        for (index, node) in rig.nodes.iter().enumerate() {
+            let is_late = index == 2 + turn % (STORES - 1);
+            node.computer.set_disk_latency(Duration::from_millis(if is_late { 32 } else { 20 }));
+        }
+        save(&rig, 1, 2 * MIB);
+    }
+    assert!((1..SAVES as u64 / 10).contains(&sent_elsewhere(&rig)), "{}", sent_elsewhere(&rig));
 }
 
 #[test]
