@@ -66,8 +66,8 @@ impl Vfs {
         if fh.is_none() && self.may_fall_short(vnode, attr.size) {
             attr = Box::pin(self.reach_for_stat(origin, vnode, attr)).await?;
         }
-        // A `read` goes by the kernel's size, which a write that has been answered may have yet to raise past other machines' saves.
-        if fh.and(self.pages.of(vnode)).is_some_and(|it| self.may_lack_others_saves(&it))
+        // A `read` goes by the kernel's size, which a write that has been answered may have yet to raise past what other machines have seen.
+        if fh.and(self.pages.of(vnode)).is_some_and(|it| self.may_others_see_further(&it))
             && self.may_fall_short(vnode, attr.size)
             && self.is_settled(vnode, &attr)
         {

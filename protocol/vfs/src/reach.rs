@@ -183,6 +183,11 @@ impl Vfs {
         Ok(())
     }
 
+    /// They may have saved more, or have read a write of this machine's whose call has yet to return.
+    pub(crate) fn may_others_see_further(&self, pages: &FilePages) -> bool {
+        self.may_lack_others_saves(pages) || !self.client.has_write_token(pages.vnode().ino())
+    }
+
     pub(crate) fn may_lack_others_saves(&self, pages: &FilePages) -> bool {
         !self.has_caught_up(pages) || pages.writing.is_behind_others.get()
     }

@@ -5,10 +5,10 @@ use std::rc::Rc;
 use std::time::Duration;
 
 use larkfs_base::Timestamp;
-use larkfs_kernel::{File, NodeState, Stop};
+use larkfs_kernel::{File, NodeState, Settings, Stop};
 use larkfs_vfs::{AccessMode, AttrChange, Kernel, OpenFlags, Time, Vnode};
 
-use crate::cluster::{flags, for_each_seed_with, mode};
+use crate::cluster::{LEASE_ENDS, cluster_with, flags, for_each_seed_with, mode};
 use crate::steps::{PAGE, Running, Scene, at_each_step, start, start_as};
 
 const MOMENT: Duration = Duration::from_millis(50);
@@ -246,4 +246,51 @@ fn no_reader_sees_a_number_fall() {
         world.run_for(MOMENT);
         assert!(falls.borrow().is_empty(), "{falls:?}");
     });
+}
+
+/// N400. The writer's kernel learns the size only when the call returns, and that waits for the silent machine's lease.
+#[test]
+fn a_growth_that_another_machine_has_read_is_read_on_its_writers_machine_too() {
+    let ways = [AccessMode::WriteOnly, AccessMode::ReadWrite]
+        .map(|access| [false, true].map(|append| OpenFlags { sync: true, append, ..flags(access) }));
+    for (is_recent, way) in ways.into_iter().flatten().flat_map(|way| [(false, way), (true, way)]) {
+        let (world, stations) = cluster_with(Settings { is_recent, ..Settings::default() });
+        let [there, .., silent, here] = &stations;
+        there.save("log", "a");
+        let [theirs, own, _silents] = [there, here, silent].map(|it| it.open("log"));
+        let writer = here.run(async move |it| it.open("log", way).await.unwrap());
+        // It takes the token while all can answer.
+        let writer = here.run(async |_| writer.write(1, b"b".to_vec()).await.map(|_| writer).unwrap());
+        world.isolate(&silent.computer);
+        let write = start(here, async move { writer.write(2, b"c".to_vec()).await.unwrap() });
+        world.run_for(MOMENT);
+        assert_eq!(there.on(&theirs, async |it| it.read(0, 9).await.unwrap()), b"abc");
+        assert!(write.0.borrow().is_none(), "the write has not waited");
+        assert_eq!(here.on(&own, async |it| it.read(0, 9).await.unwrap()), b"abc", "{way:?}");
+        assert!(world.run_until(LEASE_ENDS, || write.0.borrow().is_some()));
+    }
+}
+
+#[test]
+fn so_it_is_at_whichever_step_its_call_stands_still() {
+    for (access, sync) in
+        [AccessMode::WriteOnly, AccessMode::ReadWrite].into_iter().flat_map(|it| [(it, false), (it, true)])
+    {
+        at_each_step(|scene @ &Scene { here, there, path, .. }| {
+            there.save(path, "a");
+            let (theirs, own, writer) =
+                (there.open(path), here.open(path), scene.open(OpenFlags { sync, ..flags(access) }));
+            assert_eq!(here.on(&own, async |it| it.read(0, 9).await.unwrap()), b"a");
+            let (stop, write) =
+                scene.stop(async move |_| writer.write(1, b"b".to_vec()).await.map(|_| writer));
+            let first = start(there, async move { theirs.read(0, 9).await.unwrap() });
+            let has_returned = scene.returns(&first);
+            let second = start(here, async move { own.read(0, 9).await.unwrap() });
+            scene.returns(&second);
+            drop(stop);
+            let (first, second) = (scene.finish(first), scene.finish(second));
+            assert!(!has_returned || second >= first, "{second:?} after {first:?}, {access:?}, {sync}");
+            scene.finish(write).unwrap();
+        })
+    }
 }
