@@ -225,6 +225,7 @@ The *first audit of the code* is the [hostile reading of `d214d2e`](../open-bugs
 - [N320](N320-accepted-bytes-inherited-a-spent-wait.md): An accepted append was refused before it had tried the room that is kept for it.
 - [N371](N371-writes-accepted-on-garbage.md): `write` accepted bytes on the strength of garbage that never came free.
 - [N374](N374-a-killed-job-behind-a-live-one.md): A killed job that waited behind a live one landed on a later save.
+- [N400](N400-a-read-missed-its-own-machines-growth.md): A read ended short of a write of its own machine that another machine had read.
 - [K38](K38-a-repair-waited-for-ever.md): A repair waited for ever.
 - [K39](K39-no-council-after-swapped-disks.md): No council after swapped disks.
 - [K40](K40-a-mangled-record-panics-nodes.md): A mangled Raft message can make other nodes panic.
