@@ -1,7 +1,17 @@
 # A save need not wait for a dead onlooker
 
 `70d3bd73` first had this, and `941db205` took it out until the mount's wrong answers were ended. It is back with the same rules. In the model of Linux, with five nodes and a silent victim,
-the save after a lister's death takes 4.6 simulated ms and that after a reader's 4.2, where both took 1,804 (`lab/kernel`'s `onlookers.rs`). The figures below are those of `70d3bd73`.
+the save after a lister's death takes 4.6 simulated ms and that after a reader's 4.2, where both took 1,804 (`lab/kernel`'s `onlookers.rs`). The figures of the later sections are those of `70d3bd73`.
+
+On real nodes, `scripts/bench-saves silent` ran three times in turn with `4048c2be`, and with this, [residents](residents.md) and [late fragments](late-fragments.md). Each role's save needs only one of the three.
+
+| A small save as a machine goes silent: median (slowest), ms | Before | After |
+|---|---|---|
+| A lister | 1,799, 1,714, 1,903 (1,911) | 45, 30, 28 (60) |
+| A reader | 1,768, 1,681, 1,884 (1,886) | 52, 33, 36 (64) |
+| The directory's manager | 1,821, 1,728, 1,927 (1,947) | 516, 537, 545 (548) |
+| A stranger | 38, 35, 26 (316) | 42, 29, 35 (72) |
+| Pack p99, which shows what readers pay | 2,810, 2,783, 2,681 | 3,021, 2,722, 2,852 |
 
 ## The problem
 A change first recalls the tokens that it makes false, and waits for the lease of a holder that has died. So a save waited 1.9 s if the dead machine had merely listed its directory, or read the scene.

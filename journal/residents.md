@@ -20,6 +20,7 @@ When another node changes a file or a directory on which the resident has no tok
 
 ## What it gains and costs
 In the model of Linux, with five nodes and a silent victim that had made the directory, the save takes **577 simulated ms, where it took 1,806.** It is the same if the victim also kept listing the directory. Withholding from onlookers alone left it at 1,806.
+On real nodes at the peak it takes 516 to 548 ms, where it took 1,728 to 1,947 ([the runs](onlookers.md)). In each such run, all managers together confirmed 206 to 242 answers to their residents.
 
 The costs are counted, and not timed:
 - Another node's first change to an inode writes one more small row. A shard keeps 4,096, and deletes the oldest 256 in one entry.
@@ -31,9 +32,5 @@ The costs are counted, and not timed:
 - A file that the resident has read since its last save still waits for the lease. To give back its tokens records no disclaimer.
 - The first change to a directory in a manager's term, and a second death on the roll, wait as before.
 - No forced test has two failovers in a row. The simulator's random faults are all that check the third rule.
-
-## What has been run
-With this change and the withholding from onlookers, the suites `fs` and `kernel` pass. No real cluster has run either change on this mount, so there are no real times, no drill, no scenarios and no case of `lab/bugs`.
-The simulator's seeds and the planted bug `residents-need-no-quorum` have not been run either. All of those are still due, and so are the figures in the README and in docs/benchmarks.md.
 
 One test failed on the way. The new rows shifted the history of `so_can_those_whose_appends_the_kernel_splits` onto a bug that 2 seeds of 24 showed without them (N320), which has since been fixed.

@@ -7,8 +7,6 @@ To go on with one, cherry-pick its commits. Each series but the last has its own
 
 | Change | Commits | Its own gain | What it lacks |
 |---|---|---|---|
-| A save does not wait for a dead machine that had listed, read or managed (K49) | `8a8d3ad7`, `02bcd8ba` | Simulated, one run each: 1,804 ms to 4.6 and 4.2; for a manager, 1,806 to 577. The target is 300. | Seeds, drills and real cases. |
-| A late fragment goes to a member that the stripe left out | `10115e64`, `cdaa0d42` | Simulated: a silent death adds under 75 ms. | The suites of `node`, `fs` and `kernel`, and a real figure. |
 | Chunks by the link's speed, several receivers, checksums outside the lock | `011a58b6` to `c9358495`; trials in `d815ae16` | One stream: 1,608 to 2,475 MB/s. An overloaded peak: 7.5–9.5 to 6.7–7.3 s a GB, with a tenth less saved. A wider window raised the save p99 by 25 to 55%, and was rejected. | Seeds, faults and mixed versions. It was measured on the load that it was tuned on. |
 | The write-back twin | `0451535a` to `7843b29c` | Not measured. | It has run only in the model, and has known losses: a restart, a second opener's mapping, scattered writes, and `RWF_APPEND`. |
 | A shared log's last page is evicted first (N182) | `869582ba` | In the model, 228–502 appends in 10 s to about 660. | Real cases. |

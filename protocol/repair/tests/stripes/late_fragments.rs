@@ -107,7 +107,7 @@ fn few_copies_are_sent_in_vain_where_all_stores_answer_unevenly() {
     for turn in 0..SAVES {
         for (index, node) in rig.nodes.iter().enumerate() {
             let is_late = index == 2 + turn % (STORES - 1);
-            node.computer.set_disk_latency(Duration::from_millis(if is_late { 32 } else { 20 }));
+            node.computer.set_disk_latency(Duration::from_millis(if is_late { 65 } else { 40 }));
         }
         save(&rig, 1, 2 * MIB);
     }
