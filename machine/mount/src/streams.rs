@@ -38,8 +38,7 @@ impl Stream {
         // A thread in another process namespace has no number here.
         if self.streak >= STREAK_MIN && thread != 0 && !std::mem::replace(&mut self.has_offered, true) {
             self.borrower.store(thread, SeqCst);
-            if !*crate::visit::NOLOAN { reschedule(thread, Terms::ORDINARY, Terms::LENT); }
-            crate::visit::begin(thread);
+            reschedule(thread, Terms::ORDINARY, Terms::LENT);
         }
     }
 
@@ -48,7 +47,6 @@ impl Stream {
         self.streak /= 2;
         if std::mem::take(&mut self.has_offered) {
             end_loan(self.borrower);
-            crate::visit::end();
         }
     }
 }

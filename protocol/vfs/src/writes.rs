@@ -159,13 +159,6 @@ impl Vfs {
     ) -> Result<()> {
         let (pages, len) = (self.pages.of(vnode).ok_or(Error::Unusable)?, data.len() as u64);
         let (aim, is_cached) = (offset..offset + len, !flags.direct);
-        static BARE: std::sync::LazyLock<bool> = std::sync::LazyLock::new(|| larkfs_base::trial("bare"));
-        if *BARE && let Payload::InMemory(data) = &data {
-            if is_cached { pages.note_present(&aim); }
-            self.client.write(fh.handle(), Place::At(offset), data.clone(), Revocation::Capabilities, Saving::Later).await?;
-            self.note_growth(vnode, aim.end);
-            return Ok(());
-        }
         let _shown = pages.writing.order.begin(is_cached.then(|| aim.clone()));
         self.forget_cut_if_ended(&pages).await;
         let _changing = pages.begin_change();
