@@ -8,7 +8,9 @@ use super::stores::{StoredPage, Stores};
 use crate::Place;
 
 /// Adjacent pieces are copied together while they are smaller than this.
-const PIECE_BYTES_MIN: usize = 16 * KIB;
+const PIECE_BYTES_MIN: usize = 4 * KIB;
+/// Longer ones wait until a run of them has so many bytes.
+const GATHERED_BYTES_MIN: usize = 64 * KIB;
 
 pub(crate) enum Edit {
     Put(Place, Pieces),
@@ -48,6 +50,17 @@ impl Pieces {
                 }
                 _ => self.pieces.push(piece),
             }
+        }
+        self.gather();
+    }
+
+    /// Each byte is copied once, and into memory that the node keeps for large buffers.
+    fn gather(&mut self) {
+        let count = self.pieces.iter().rev().take_while(|piece| piece.len() < GATHERED_BYTES_MIN / 2).count();
+        let first = self.pieces.len() - count;
+        if self.pieces[first..].iter().map(Bytes::len).sum::<usize>() >= GATHERED_BYTES_MIN {
+            let gathered = self.pieces.split_off(first).concat();
+            self.pieces.push(gathered.into());
         }
     }
 
