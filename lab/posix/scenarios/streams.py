@@ -5,6 +5,7 @@ import itertools
 import mmap
 import os
 import random
+import signal
 
 from scenario import *
 from users import HOLDER, STRANGER, become
@@ -187,6 +188,31 @@ def a_pause_loses_no_part_of_a_stream_but_stops_one_whose_lock_is_lost(a, b, *_)
         is_over.set()
     finish(*writers)
     equal((b / "locked").read_bytes(), b"fresh")
+
+
+@real_time_scenario
+def a_writer_keeps_no_priority_that_a_frozen_node_has_lent_it(a, b, *_):
+    node = fault("none", 1)
+
+    def terms():
+        return os.sched_getscheduler(0), os.getpriority(os.PRIO_PROCESS, 0)
+
+    def write():
+        os.sched_setscheduler(0, os.SCHED_OTHER, os.sched_param(0)), os.setpriority(os.PRIO_PROCESS, 0, 0)
+        limit = time.monotonic() + WAIT_SECONDS_MAX
+        with opened(b / "f", "wb") as file:
+            while terms()[0] != os.SCHED_RR | os.SCHED_RESET_ON_FORK:
+                assert time.monotonic() < limit, "it never got an escort"
+                os.pwrite(file.fileno(), b"1", 0)
+            os.kill(node, signal.SIGSTOP)
+            try:
+                eventually(lambda: terms() == (os.SCHED_OTHER, 0))
+            finally:
+                os.kill(node, signal.SIGCONT)
+
+    finish(start(write))
+    fault("await-health", 0)
+    equal((a / "f").read_bytes(), b"1")
 
 
 main()

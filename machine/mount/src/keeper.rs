@@ -96,6 +96,7 @@ pub fn keeper() -> io::Result<()> {
         let is_lapsed = shared.deadline().is_none();
         if is_lapsed {
             shared.hurried.end_loan();
+            streams::end_loan(&shared.borrower);
         }
         let can_collect = is_lapsed && stand_in.act(&mut sweep);
         let is_swept = bar.update() & sweep.advance(&shared.slots);
@@ -151,7 +152,6 @@ fn begin_lapse(Connection { device, shared, .. }: &Connection, sweep: &mut Sweep
         }
     }
     sweep.begin(ranks, lingering);
-    streams::end_loan(&shared.borrower);
 }
 
 /// The socket that the node holds until it ends. systemd passes it, or else the node does as standard input.

@@ -3,10 +3,15 @@
 //! On a local disk it would keep its core. Here it sleeps in every call, and on a busy machine it then spends half its time
 //! queueing for a core (journal/new-mount-at-the-peak.md). Only one thread has a loan at a time, and only while its next
 //! write is awaited. The keeper ends a loan for a node that cannot.
+//!
+//! Where Linux allows it, the borrower also gets an [escort].
+
+mod escort;
 
 use std::sync::atomic::AtomicU32;
 use std::sync::atomic::Ordering::SeqCst;
 
+use self::escort::Escort;
 use crate::linux::callers::lock_loans;
 
 /// Worth nine ordinary threads, and less than those that leases depend on.
@@ -20,12 +25,14 @@ pub(crate) struct Stream {
     thread: u32,
     /// Rises with each write, and is halved by each gap.
     streak: u32,
-    has_offered: bool,
+    /// Whether the thread has got its loan, once that has been tried.
+    has_loan: Option<bool>,
+    escort: Escort,
 }
 
 impl Stream {
     pub fn new(borrower: &'static AtomicU32) -> Stream {
-        Stream { borrower, thread: 0, streak: 0, has_offered: false }
+        Stream { borrower, thread: 0, streak: 0, has_loan: None, escort: Escort::default() }
     }
 
     /// Comes before the write is answered.
@@ -36,16 +43,25 @@ impl Stream {
         }
         self.streak = (self.streak + 1).min(2 * STREAK_MIN);
         // A thread in another process namespace has no number here.
-        if self.streak >= STREAK_MIN && thread != 0 && !std::mem::replace(&mut self.has_offered, true) {
-            self.borrower.store(thread, SeqCst);
-            reschedule(thread, Terms::ORDINARY, Terms::LENT);
+        if self.streak >= STREAK_MIN && thread != 0 {
+            let lend =
+                || reschedule(thread, Terms::ORDINARY, Terms::LENT, || self.borrower.store(thread, SeqCst));
+            if *self.has_loan.get_or_insert_with(lend) {
+                self.escort.note_write(thread);
+            }
         }
+    }
+
+    /// No request was there when the reader looked for the next.
+    pub fn note_wait(&mut self) {
+        self.escort.note_wait();
     }
 
     /// No write has come in time, or another request has.
     pub fn note_gap(&mut self) {
         self.streak /= 2;
-        if std::mem::take(&mut self.has_offered) {
+        if self.has_loan.take().is_some() {
+            self.escort.end();
             end_loan(self.borrower);
         }
     }
@@ -53,7 +69,8 @@ impl Stream {
 
 pub(crate) fn end_loan(borrower: &AtomicU32) {
     if let thread @ 1.. = borrower.load(SeqCst) {
-        reschedule(thread, Terms::LENT, Terms::ORDINARY);
+        escort::demote(thread);
+        reschedule(thread, Terms::LENT, Terms::ORDINARY, || ());
         let _or_there_is_another = borrower.compare_exchange(thread, 0, SeqCst, SeqCst);
     }
 }
@@ -72,21 +89,24 @@ impl Terms {
         Terms { nice: NICE, flags: libc::SCHED_FLAG_RESET_ON_FORK as u64, slice_nanos: SLICE_NANOS };
 }
 
-/// Does nothing if the thread has gone, if somebody has given it other terms than `from`, or if the node lacks the right.
+/// False if the thread has gone, if somebody has given it other terms than `from`, or if the node lacks the right.
+/// `before` is called only for a thread that has those terms.
 #[expect(unsafe_code)]
-fn reschedule(thread: u32, from: Terms, to: Terms) {
+fn reschedule(thread: u32, from: Terms, to: Terms, before: impl FnOnce()) -> bool {
     let (_turn, size) = (lock_loans(), size_of::<libc::sched_attr>() as u32);
     // SAFETY: it is only integers.
     let mut attr: libc::sched_attr = unsafe { std::mem::zeroed() };
     // SAFETY: the kernel writes at most `size` bytes.
-    if unsafe { libc::syscall(libc::SYS_sched_getattr, thread, &raw mut attr, size, 0) } == 0
-        && (attr.sched_policy, attr.sched_nice, attr.sched_flags)
-            == (libc::SCHED_OTHER as u32, from.nice, from.flags)
+    if unsafe { libc::syscall(libc::SYS_sched_getattr, thread, &raw mut attr, size, 0) } != 0
+        || (attr.sched_policy, attr.sched_nice, attr.sched_flags)
+            != (libc::SCHED_OTHER as u32, from.nice, from.flags)
     {
-        (attr.sched_nice, attr.sched_flags, attr.sched_runtime) = (to.nice, to.flags, to.slice_nanos);
-        // SAFETY: the kernel only reads `attr`, which states its own size.
-        unsafe { libc::syscall(libc::SYS_sched_setattr, thread, &raw const attr, 0) };
+        return false;
     }
+    before();
+    (attr.sched_nice, attr.sched_flags, attr.sched_runtime) = (to.nice, to.flags, to.slice_nanos);
+    // SAFETY: the kernel only reads `attr`, which states its own size.
+    unsafe { libc::syscall(libc::SYS_sched_setattr, thread, &raw const attr, 0) == 0 }
 }
 
 #[cfg(test)]

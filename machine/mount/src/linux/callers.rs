@@ -18,6 +18,8 @@ const CAPABILITIES: [(CapabilitySet, Capability); 5] = [
 ];
 /// Every signal that can be blocked. The C library lets no program block them all, and io_uring does so for its threads.
 const RING_WORKERS_SIGNAL_MASK: u64 = !(1 << (libc::SIGKILL - 1) | 1 << (libc::SIGSTOP - 1));
+/// In a thread's `stat`, counted from the field after its name.
+const CORE_FIELD: usize = 36;
 const FALLING_ASLEEP_TIME: Duration = Duration::from_micros(50);
 
 #[cfg(target_arch = "x86_64")]
@@ -127,6 +129,13 @@ pub fn process_of(thread: u32) -> Option<u32> {
 /// The fields of a thread's `stat` that follow its name, which may have any characters. The first is its state.
 pub fn stat_fields(thread: u32) -> Option<Vec<String>> {
     Some(read(thread, "stat")?.rsplit_once(')')?.1.split_whitespace().map(str::to_owned).collect())
+}
+
+/// Where it last ran. It must be waiting for this node, or else this could wait for its `execve`, and so for this node.
+pub fn core_of(thread: u32) -> Option<usize> {
+    // The other `stat` adds up all the threads of its process.
+    let stat = read(thread, &format!("task/{thread}/stat"))?;
+    stat.rsplit_once(')')?.1.split_whitespace().nth(CORE_FIELD)?.parse().ok()
 }
 
 pub fn awaits_lock(thread: u32) -> bool {

@@ -8,6 +8,7 @@ use std::thread;
 use std::time::Duration;
 
 use super::callers::lock_loans;
+use super::policy::{policy_of, set_policy};
 
 const LOAN_TIME: Duration = Duration::from_micros(200);
 const LENT_POLICY: i32 = libc::SCHED_FIFO | libc::SCHED_RESET_ON_FORK;
@@ -42,19 +43,5 @@ impl Hurried {
             set_policy(thread, own.cast_signed(), 0);
             let _or_there_is_another = self.0.compare_exchange(note, 0, SeqCst, SeqCst);
         }
-    }
-}
-
-#[expect(unsafe_code)]
-fn policy_of(thread: u32) -> i32 {
-    // SAFETY: this call has no pointer.
-    unsafe { libc::sched_getscheduler(thread.cast_signed()) }
-}
-
-#[expect(unsafe_code)]
-fn set_policy(thread: u32, policy: i32, sched_priority: i32) -> bool {
-    // SAFETY: it only reads its parameter.
-    unsafe {
-        libc::sched_setscheduler(thread.cast_signed(), policy, &libc::sched_param { sched_priority }) == 0
     }
 }
