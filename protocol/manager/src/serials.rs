@@ -18,8 +18,10 @@ use rand::Rng;
 use crate::Manager;
 
 const PETITION_PAUSE: Duration = Duration::from_millis(100);
+/// It outlasts an election of the council.
+const ALLOTMENT_WAIT_MAX: Duration = Duration::from_secs(5);
 
-/// The highest serial that a term has given out.
+/// The highest serial that a term has given out or wanted.
 #[derive(Default)]
 pub(crate) struct LastSerial {
     serial: Cell<u64>,
@@ -29,9 +31,13 @@ pub(crate) struct LastSerial {
 impl LastSerial {
     pub fn note(&self, effects: &Effects) {
         if let Some(born) = effects.born {
-            self.serial.update(|serial| serial.max(born.serial()));
-            self.risen.notify();
+            self.raise_to(born.serial());
         }
+    }
+
+    fn raise_to(&self, serial: u64) {
+        self.serial.update(|last| last.max(serial));
+        self.risen.notify();
     }
 }
 
@@ -69,6 +75,14 @@ impl Manager {
             self.record(|draft| draft.skip_inode_numbers(extra)).await?;
         }
         Ok(())
+    }
+
+    /// A manager whose map was too old to have the shard's allotment may have skipped past its end.
+    pub(crate) async fn await_serial(&self, serial: u64) {
+        self.last_born.raise_to(serial);
+        let is_allotted = || self.allotment().is_none_or(|it| serial < it.until);
+        let allotted = self.view.map_changed().wait_until(is_allotted);
+        let _or_it_is_refused = self.host().timeout(ALLOTMENT_WAIT_MAX, allotted).await;
     }
 
     /// Asks for more once half have been used. A shard that has none has as many as its first skip would pass over.

@@ -264,10 +264,11 @@ impl Draft<'_> {
         self.put(keys::next_ino(), &next);
     }
 
-    /// The council is asked for more long before this fails.
-    pub(crate) fn check_serials(&self) -> Result<(), Refusal> {
-        let is_used_up = self.serials_until.is_some_and(|until| self.state().next_ino().serial() >= until);
-        if is_used_up { Err(Refusal::NoSpace) } else { Ok(()) }
+    /// As a rule, the council is asked for more long before this fails.
+    pub(crate) fn check_serials(&mut self) -> Result<(), Refusal> {
+        let lacked = |until| Some(self.state().next_ino().serial()).filter(|&next| next >= until);
+        self.lacked_serial = self.serials_until.and_then(lacked);
+        if self.lacked_serial.is_some() { Err(Refusal::NoSpace) } else { Ok(()) }
     }
 
     pub(crate) fn take_ino(&mut self) -> Ino {
