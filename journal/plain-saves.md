@@ -29,7 +29,7 @@ The same rows of today's code were run, but their output was cut off. So were th
 | The reader sleeps after each write | 622, 573, 488 | 633, 722, 626 |
 
 Sleeping was quicker in all six pairs. It is not kept yet. The trial also left the writer its loan of priority across those sleeps, so the two effects are not told apart.
-It also needs a rule for when the cores are busy, since spinning wins on idle ones.
+It also needs a rule for when the cores are busy, since spinning wins on idle ones. [Escorts](escorts.md) have made that moot.
 
 ## Why small calls had become slower
 After the cures of the losses, a save in 4 KiB calls took 13 to 23% longer than on `0b44131a` ([cost-of-the-fixes.md](cost-of-the-fixes.md)). Both builds made the same saves of 20 MB, with the writer and the node's reader on one core.
@@ -45,3 +45,11 @@ After the cures of the losses, a save in 4 KiB calls took 13 to 23% longer than 
 So no request had been added. These machines cannot count instructions, and a profile showed two new costs.
 - Each cached write asked Linux for the keeper's cores, to judge how long a sweep would take. The answer is now kept for 10 ms.
 - **Each write walked all members five times,** to see whether the cluster has room for it. With ten nodes that was 3% of the node's own code. With 600 it was a quarter of the reader's thread. The sums are now made once for each map (`map/totals.rs`).
+
+## Gathering small writes
+The buffer joined each small write to the last by copying both, up to 16 KiB. So a byte of a 4 KiB call was copied 3.25 times, and into the heap for small objects, which gives its pages back at once.
+Copying, allocating and page faults were about 4 µs of each write in a profile. Such writes now wait until they make 64 KiB, and are copied once more, into the heap for large buffers. Its own gain was not timed, and is within the noise of a lone save.
+
+## With slow disks
+One idle cluster of twelve nodes at 1 Gbit/s, on a crowded host, with syncs of 3 ms. The best of ten saves of 5 MB in large calls took 73 ms: 5.5 to create, 62 from the first write to the commit's answer, 0.2 to close, and 5.3 to rename.
+So each of the three rounds pays one sync and about 2 ms, and none pays two. In small calls the last segment and the commit took 16 to 36 ms after the last write.

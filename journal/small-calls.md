@@ -1,7 +1,7 @@
 # Small calls: serving a program from its own core
 
 **Outcome: not kept.** No way of scheduling comes near the target, which is a save p99 of 1.6 times wire time. The prototype is `8914c12`, which the next commit removes.
-[write-behind.md](write-behind.md) has the design that was kept.
+[write-behind.md](write-behind.md) has the design that was kept then, and [escorts.md](escorts.md) a later way that works.
 
 ## The problem
 Every `write` is a round trip through FUSE, and most of its time goes to waking two threads on two idle cores. That makes the slowest 1% of saves take five to six times

@@ -1,0 +1,63 @@
+# Escorts: answering small writes from the writer's own core
+
+## The problem
+The slowest saves at the peak are those in calls of 4 to 13 KB. Each call is a round trip through FUSE, and took 45 to 50 µs on an idle host and about twice that at the peak.
+[small-calls.md](small-calls.md) had found that only pinning the caller helps, which cannot ship, since what it starts would inherit the one core.
+
+## The floor
+A server that does nothing (`scripts/trial/floor.c`, in the commit "Try ways of answering small writes from their caller's core"), on a quiet virtual machine of 32 cores with Linux 7.3. One run each.
+
+| The server | A write of 4 KiB, µs | 50 MB, ms |
+|---|---|---|
+| Sleeps, on another core | 64 | 780 |
+| Spins, on another core | 27 | 335 |
+| Shares the caller's core | **12** | 145 |
+
+So even with no logic at all, two cores cannot come near one. An idle core of this machine halts at once, and the interrupt that wakes it costs its sender 5 to 18 µs.
+
+## Options
+Linux wakes an ordinary thread on an idle core whenever its own is taken, and the server takes it by answering. Each row is a way round that.
+The lone save is 50 MB in 4 KiB calls through `O_RDWR` at 10 Gbit/s, as a median of three. The peak is `scripts/bench-saves calm --seconds 5`. The variants took turns on that machine. Times are in ms.
+
+| First sitting | Lone | Lone, every core busy | Peak: p50 | p99 |
+|---|---|---|---|---|
+| `0b44131a` | 589 | | | |
+| As it was | 666 | 776 | 127, 116 | 192, 180 |
+| The reader sleeps between writes | | 602; 591 without the loan | 161, 176 | 268, 266 |
+| It also follows the caller | | 525 | | |
+| It follows, and is `SCHED_IDLE` while it replies | 939 | 847 | 171, 168 | 328, 297 |
+| The same, unbound after each move | 769 | | 166, 163 | 334, 326 |
+| The caller is pinned during each reply | 512 | 718 | 104, 101 | 152, 156 |
+| None of `Vfs::write`'s checks, as a bound | 484; through `O_WRONLY`, 573 against 606 | | | |
+
+The rows that change a policy or a pin for each reply pay two to four system calls each time, which is most of what they gain.
+
+**A real-time thread wakes where it last ran,** if an ordinary one is running there. So the writer need not be pinned: it is lent `SCHED_RR` once, and the reader moves to its core once.
+That costs nothing for each call, and `SCHED_RESET_ON_FORK` keeps it from being inherited. The reader needs no clock to see that they have been parted, since on one core the next request is always there when it runs again.
+
+| Second sitting | Lone | Through `O_WRONLY` | Busy | Peak: p50 | p99 | Saved, MB/s | Read, MB/s |
+|---|---|---|---|---|---|---|---|
+| No escort | 695, 574, 576 | 587, 539, 587 | 575, 817, 1,935 | 118, 108, 122 | 214, 169, 195 | 245 to 270 | 1,302 to 1,348 |
+| **An escort** | **355, 337, 371** | 420, 320, 352 | 622, 466, 625 | **82, 82, 84** | **114, 119, 114** | 342 to 353 | 1,246 to 1,308 |
+| And the reader at nice -10 | | | 414, 471, 469 | | | | |
+
+Pack p99 was 2.5 to 2.7 s without, and 2.6 to 2.9 s with. The last row is left to the priorities of the node's own threads.
+
+## What it costs
+- **A user's thread is real-time while it writes.** If it went on to compute, it would keep its core from the reader, which ends loans. So a watch of a higher priority looks every 500 µs while there is an escort.
+  A thread that writes without a break can take most of one core, much as it could at nice -10.
+- Other programs' requests wait while the writer computes between two writes, for a millisecond at most. The first of them ends the escort.
+- If the node dies or freezes, the keeper ends the loan at the lapse. If both are killed, the thread keeps it until systemd has started another keeper, and without systemd for good.
+- A thread that asks for its policy between two such writes sees the loan.
+- Linux kills a real-time thread that outruns `RLIMIT_RTTIME`. A process whose limit is under 100 ms gets no escort. One with a longer limit is at risk only if its node freezes within a millisecond of its last write, and it then computes for that long without sleeping.
+- Where real time is forbidden, as in some control groups, the loan of nice -10 remains, and so does the spinning.
+
+## Wrong guesses
+- **That a delayed dequeue would keep the caller in place,** if the server outweighed it. On the floor it moved in 15 to 100% of calls, whatever their nice values.
+- **That `SCHED_IDLE` would do,** because it gives 13 µs on the floor. There the server stays so throughout, which the holder of the baton must not.
+- **That the cure for busy cores was a rule for when to spin.** Sleeping gains a quarter there, and loses 40% at the peak. Under an escort the reader has nothing to wait for.
+
+## What is left
+A lone write takes 27 µs, against the floor's 12. The rest is the node's logic, whose profile is flat: many small allocations and readings of the clock, and no function with more than a tenth.
+A second, short path through that function would have to repeat its dozens of conditions, and was not built. An unaligned write through `O_RDWR` is still two requests.
+A lone save cannot reach its target of 80 ms by any round trip. Only this kernel, on virtual machines, was timed. Real cores wake sooner, so they should gain less.
