@@ -46,6 +46,8 @@ Pack p99 was 2.5 to 2.7 s without, and 2.6 to 2.9 s with. The last row is left t
 ## What it costs
 - **A user's thread is real-time while it writes.** If it went on to compute, it would keep its core from the reader, which ends loans. So a watch of a higher priority looks every 500 µs while there is an escort.
   A thread that writes without a break can take most of one core, much as it could at nice -10.
+- It starves nobody, since the writer runs only after its reader has had an ordinary turn. Four nodes, each with a writer that never paused, shared two cores with an ordinary thread, twice each way.
+  That thread's slowest wake-up rose from 3-6 ms to 8-21, and its share of a core from 15-28% to 51-70%, since no reader spins.
 - Other programs' requests wait while the writer computes between two writes, for a millisecond at most. The first of them ends the escort.
 - If the node dies or freezes, the keeper ends the loan at the lapse. If both are killed, the thread keeps it until systemd has started another keeper, and without systemd for good.
 - A thread that asks for its policy between two such writes sees the loan.

@@ -41,7 +41,7 @@ What the ceiling leaves takes two councils: all machines were restored, both his
 A shard that makes 4 million files while the council commits nothing gives `ENOSPC`. Allotments shrink as skips do, down to 65,536, so the exact numbers last for some 30,000 cold starts. A shard that has one no longer skips at an ordinary restart.
 Formats, at level 8: `ClusterMap.allotments`, the council's key `a`, and `Petition::Allot`. The test is `a_shard_that_is_restored_numbers_its_inodes_above_all_that_it_has_forgotten`.
 
-**A shard could get past its allotment, and stay there** (N390, seed 3905167). A restarted manager took its map from its disk, where the shard had no allotment yet, and so skipped by itself, beyond the end of the one that the council had.
+**A shard could get past its allotment, and stay there** (N390, seed 3905167). A restarted manager skipped by itself, beyond the end of the allotment that the council had. By the code, only one whose map lacks that allotment does so, as a map from its disk may.
 Only a birth made a manager ask for more, and none could happen, so each create in that shard gave `ENOSPC`. Now a change that lacks a serial has the manager ask, and waits up to 5 s for the answer.
 Asking after every skip would also do, but would cost an edit of the map for each shard at each restart.
 
