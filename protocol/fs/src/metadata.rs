@@ -188,6 +188,7 @@ impl Metadata {
             self.session.ask_unless_asked(Token::Listing(dir), listing).await;
         } else {
             self.session.wait_if_asked(&Token::Listing(dir)).await;
+            self.list_further_in_a_storm(dir);
         }
         let query = || Query::Lookup { dir, name: name.clone() };
         let answer = match self

@@ -2,6 +2,7 @@
 //!
 //! - Where lookups keep needing the manager, the directory is listed whole. That answers the rest of
 //!   them, misses on search paths included, and brings its small files along.
+//! - If that was only the first page, and files are being found in a storm, each further miss fetches the next.
 //! - Where a tree is being walked, subdirectories are listed before the walk gets to them.
 
 use std::collections::BTreeMap;
@@ -24,6 +25,10 @@ const RUSH_GAP_MAX: Duration = Duration::from_millis(250);
 const CHANGES_ALONE_BEFORE_LISTING: u32 = 8;
 /// For this long after a listing, another would probably be wasted.
 const LISTING_PAUSE: Duration = Duration::from_secs(10);
+/// A page costs its manager as much as dozens of lookups, so a program that picks a few frames out of thousands gets no
+/// further one. A storm is this many misses, each soon after the last.
+const STORM_LOOKUPS: u32 = 16;
+const STORM_GAP_MAX: Duration = Duration::from_millis(50);
 const DIRECTORIES_WATCHED_MAX: usize = 4096;
 const FILES_WATCHED_MAX: usize = 8192;
 const SUBDIRECTORIES_AHEAD_MAX: usize = 16;
@@ -67,6 +72,8 @@ struct Habits {
     version: u64,
     /// Changes in a row from here, with none from elsewhere between them.
     changes_alone: u32,
+    /// Lookups in a row that a partial listing has not answered, and when the last was.
+    storm: (u32, Instant),
 }
 
 impl Predictor {
@@ -113,6 +120,19 @@ impl Predictor {
         Some(Query::List { dir, after: None, inodes })
     }
 
+    /// For a lookup that is beyond the listing, which is known up to `after`.
+    fn next_page_due(&mut self, dir: Ino, after: Name, now: Instant) -> Option<Query> {
+        let Habits { storm: (misses, last), found_files, .. } = self.habits(dir);
+        // Most lookups are hits once most of the listing is there, so the misses of a storm that has begun are far apart.
+        let gap_max = if *misses < STORM_LOOKUPS { STORM_GAP_MAX } else { RUSH_GAP_MAX };
+        (*misses, *last) = (if now - *last <= gap_max { misses.saturating_add(1) } else { 1 }, now);
+        (*misses >= STORM_LOOKUPS && *found_files).then_some(Query::List {
+            dir,
+            after: Some(after),
+            inodes: true,
+        })
+    }
+
     /// A lookup has needed no call.
     pub fn note_hit(&mut self, dir: Ino, now: Instant) {
         let Some(habits) = self.directories.get_mut(&dir).filter(|it| it.lookups_owed > 0) else { return };
@@ -156,6 +176,17 @@ impl Metadata {
         {
             let metadata = self.clone();
             self.session.host().spawn(async move { metadata.list_unless_paused(ino).await });
+        }
+    }
+
+    /// The caller does not wait for the page, but the next lookup to miss does.
+    pub(super) fn list_further_in_a_storm(&self, dir: Ino) {
+        let Some(after) = self.session.end_of_partial_listing(dir) else { return };
+        if let Some(page) = self.predictor.borrow_mut().next_page_due(dir, after, self.session.host().now()) {
+            let session = self.session.clone();
+            self.session
+                .host()
+                .spawn(async move { _ = session.ask_unless_asked(Token::Listing(dir), page).await });
         }
     }
 

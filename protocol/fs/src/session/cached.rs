@@ -31,6 +31,11 @@ impl Session {
         self.cached(|tokens, now| tokens.page(dir, after, limit, now))
     }
 
+    /// See [`Tokens::end_of_partial_listing`].
+    pub fn end_of_partial_listing(&self, dir: Ino) -> Option<Name> {
+        self.cached(|tokens, _| tokens.end_of_partial_listing(dir))
+    }
+
     /// These attributes, or the newer ones that a token covers.
     pub fn newest(&self, attr: Attr) -> Attr {
         let newest = self.cached_inode(attr.ino, None).map(|view| view.attr);

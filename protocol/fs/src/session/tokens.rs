@@ -359,6 +359,15 @@ impl Tokens {
         (last || !entries.is_empty()).then_some((entries, last))
     }
 
+    /// The last name of a listing that is held in part, if a further page would push nothing else out.
+    pub fn end_of_partial_listing(&self, dir: Ino) -> Option<Name> {
+        let Held { known: Known::Listing(listing), bytes, .. } = self.held.get(&Token::Listing(dir))? else {
+            return None;
+        };
+        let has_room = *bytes < LISTING_BYTES_MAX && self.bytes < CACHE_BYTES_MAX / 4 * 3;
+        listing.names.keys().next_back().filter(|_| has_room && !listing.complete).cloned()
+    }
+
     /// Searches everything that is held.
     pub fn name_of(&self, ino: Ino) -> Option<(Ino, Name)> {
         self.held.iter().find_map(|(token, held)| match (token, &held.known) {

@@ -33,6 +33,7 @@ mod repeated_recalls;
 mod residents;
 mod rights;
 mod roll_calls;
+mod scenes;
 mod shorthand;
 mod situations;
 mod stores;
