@@ -73,6 +73,8 @@ struct Scene {
 
 pub fn run(options: &Options, mounts: &[PathBuf]) -> Result<Report> {
     let scratch = Scratch::create(mounts, 0)?;
+    // The renders share one table of descriptors. If that had to grow, all their opens would wait some 20 ms for Linux.
+    drop(Vec::from_iter((0..mounts.len() * options.textures as usize).map(|_| fs::File::open("/dev/null"))));
     let scenes = (0..options.scenes).map(|number| Scene::publish(&scratch, options, number));
     let (mut outcomes, mut counted, counter) = (Vec::new(), Vec::new(), options.counter.as_deref());
     for scene in scenes.collect::<Result<Vec<_>>>()? {
