@@ -141,10 +141,16 @@ impl Vfs {
         self.revoke(loan);
     }
 
+    /// All but those whose names still have tokens of their own.
     pub(crate) fn revoke_loans_in(&self, dirs: RangeInclusive<Vnode>) {
         let mut lent = self.loans.lent.borrow_mut();
-        let places = lent.range(Place::first_in(&dirs)..).map(|(place, _)| place);
-        let places = Vec::from_iter(places.take_while(|place| dirs.contains(&place.dir)).cloned());
+        let loans = lent.range(Place::first_in(&dirs)..).take_while(|(place, _)| dirs.contains(&place.dir));
+        let is_false = |&(place, (vnode, _)): &(&Place, &(Vnode, Instant))| {
+            self.host.charge(Work::RecordsRead(1));
+            !self.client.has_name(place.dir.ino(), &place.name, vnode.ino())
+                && !larkfs_base::planted("loans-outlive-their-listing")
+        };
+        let places = Vec::from_iter(loans.filter(is_false).map(|(place, _)| place.clone()));
         self.revoke(places.iter().filter_map(|place| lent.remove_entry(place)));
     }
 

@@ -3,9 +3,10 @@
 use std::time::Duration;
 
 use larkfs_fs::Refusal;
+use larkfs_vfs::{AccessMode, RenameMode};
 use larkfs_world::World;
 
-use crate::cluster::{ARTIST, LEASE_ENDS, Workstation, cluster, mode};
+use crate::cluster::{ARTIST, LEASE_ENDS, Workstation, cluster, flags, mode};
 
 /// Uses the path until the kernel has all of it.
 fn warm(world: &World, station: &Workstation, path: &'static str) {
@@ -44,6 +45,67 @@ fn a_cached_name_goes_before_its_removal_returns() {
     warm(&world, &reader, "show/shot/scene");
     writer.run(async |it| it.unlink("show/shot/scene").await.unwrap());
     assert_eq!(reader.run(async |it| it.stat("show/shot/scene").await), Err(Refusal::NotFound.into()));
+}
+
+/// The reader lists the frames, and then looks at them until its kernel has them all. Returns a count of the requests of another look.
+fn warm_frames<'a>(
+    world: &World,
+    writer: &Workstation,
+    reader: &'a Workstation,
+    count: usize,
+) -> impl Fn() -> u64 + use<'a> {
+    writer.run(async move |it| {
+        it.mkdir("frames").await.unwrap();
+        for frame in 0..count {
+            let file = it.create(&format!("frames/{frame}"), flags(AccessMode::WriteOnly)).await.unwrap();
+            file.close().await.unwrap();
+        }
+    });
+    reader.run(async |it| it.list("frames").await.unwrap());
+    let look = move || {
+        let before = reader.linux.requests();
+        reader.run(async move |it| {
+            for frame in 0..count {
+                it.stat(&format!("frames/{frame}")).await.unwrap();
+            }
+        });
+        reader.linux.requests() - before
+    };
+    let is_cached = |_| {
+        world.run_for(Duration::from_millis(100));
+        look() == 0
+    };
+    assert!((0..8).any(is_cached));
+    look
+}
+
+#[test]
+fn one_new_frame_leaves_the_others_of_a_large_directory_cached() {
+    let (world, [writer, reader, ..]) = cluster();
+    let look = warm_frames(&world, &writer, &reader, 300);
+    writer.save("frames/new", "frame");
+    let requests = look();
+    assert!(requests < 300 / 10, "{requests}");
+    assert_eq!(
+        reader.run(async |it| it.list("frames").await.unwrap()).iter().filter(|it| *it == "new").count(),
+        1
+    );
+}
+
+#[test]
+fn a_listed_name_goes_before_its_change_returns() {
+    for count in [5, 300] {
+        let (world, [writer, reader, ..]) = cluster();
+        let _look = warm_frames(&world, &writer, &reader, count);
+        let find = |path| reader.run(async move |it| it.stat(path).await.map(|attr| attr.ino));
+        let moved = find("frames/2");
+        writer.run(async |it| it.rename("frames/2", "frames/3", RenameMode::Replace).await.unwrap());
+        assert_eq!([find("frames/2"), find("frames/3")], [Err(Refusal::NotFound.into()), moved]);
+        writer.run(async |it| it.unlink("frames/1").await.unwrap());
+        assert_eq!(find("frames/1"), Err(Refusal::NotFound.into()));
+        reader.run(async |it| it.unlink("frames/4").await.unwrap());
+        assert_eq!(find("frames/4"), Err(Refusal::NotFound.into()));
+    }
 }
 
 #[test]
@@ -89,7 +151,7 @@ fn a_reader_gets_the_same_attributes_before_and_after_it_reads_an_earlier_write(
     let (_world, [artist, backup, ..]) = cluster();
     artist.save("scene", "old");
     let _still_open = artist.run(async |it| {
-        let file = it.open("scene", crate::cluster::flags(larkfs_vfs::AccessMode::WriteOnly)).await.unwrap();
+        let file = it.open("scene", flags(AccessMode::WriteOnly)).await.unwrap();
         file.write(0, "newer").await.map(|()| file).unwrap()
     });
     let [before, after] = backup.on(&backup.open("scene"), async |file| {

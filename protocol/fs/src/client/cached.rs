@@ -18,6 +18,11 @@ impl Client {
             && !self.parts.files.has_writes(attr.ino)
     }
 
+    /// Whether a token of the name's own says that it leads to `ino`. That outlasts its directory's listing.
+    pub fn has_name(&self, dir: Ino, name: &Name, ino: Ino) -> bool {
+        self.parts.session.has_name(dir, name, ino)
+    }
+
     pub fn cached_entry(&self, dir: Ino, name: &Name) -> Option<Ino> {
         Some(self.parts.session.cached_entry(dir, name)??.ino)
     }

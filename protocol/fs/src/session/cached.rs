@@ -19,6 +19,11 @@ impl Session {
         self.0.tokens.borrow().has_exact_times(ino)
     }
 
+    /// See [`Tokens::has_name`].
+    pub fn has_name(&self, dir: Ino, name: &Name, ino: Ino) -> bool {
+        self.0.tokens.borrow().has_name(dir, name, ino)
+    }
+
     pub fn cached_entry(&self, dir: Ino, name: &Name) -> Option<Option<Entry>> {
         let (entry, _) = self.cached(|tokens, now| tokens.name(dir, name, now))?;
         if entry.is_some_and(|entry| entry.kind == Kind::Directory) {

@@ -281,6 +281,16 @@ impl Tokens {
         held.known = Known::Inode(Inode { latest, usable_until, names_seen, windows });
     }
 
+    /// Takes from a page the names whose own tokens are among `granted`, which is sorted.
+    pub fn learn_names(&mut self, dir: Ino, entries: &[(Name, Entry)], granted: &[Token]) {
+        for (name, entry) in entries {
+            let token = Token::Name(dir, name.clone());
+            if let Some(held) = granted.binary_search(&token).ok().and_then(|_| self.held.get_mut(&token)) {
+                held.known = Known::Name(Some(*entry));
+            }
+        }
+    }
+
     /// Adds a page that came with the listing's token, if it joins on to what is known.
     pub fn learn_page(&mut self, dir: Ino, after: Option<&Name>, entries: &[(Name, Entry)], last: bool) {
         let Some(held) = self.held.get_mut(&Token::Listing(dir)) else { return };
@@ -302,6 +312,12 @@ impl Tokens {
 
     pub fn has(&self, token: &Token) -> bool {
         self.held.get(token).is_some()
+    }
+
+    /// Whether the name's own token says that it leads to `ino`.
+    pub fn has_name(&self, dir: Ino, name: &Name, ino: Ino) -> bool {
+        let known = self.held.get(&Token::Name(dir, name.clone())).map(|held| &held.known);
+        matches!(known, Some(Known::Name(Some(entry))) if entry.ino == ino)
     }
 
     pub fn get(&mut self, token: &Token, now: Instant) -> Option<&mut Held> {

@@ -1,4 +1,4 @@
-//! A render opens thousands of tiny files of one directory, in no order.
+//! A render opens thousands of tiny files, in no order.
 
 use std::time::Duration;
 
@@ -71,4 +71,29 @@ fn a_reader_that_picks_a_few_or_takes_its_time_gets_only_one_page() {
         reader.run(async move |fs| fs.lookup(dir, b"1150").await).unwrap();
         assert!(before.1 - before.0 <= 2 * count + 2 && reader.calls() > before.1);
     }
+}
+
+#[test]
+fn a_long_listing_takes_few_questions_while_frames_are_being_added() {
+    let (world, ws, dir) = scene(7);
+    let list = |reader: &Workstation| {
+        let before = reader.calls();
+        reader.run(async move |fs| {
+            let (handle, mut offset) = (fs.opendir(dir).await.unwrap(), 2);
+            while let entries @ [.., last] = &fs.readdir(handle, offset, 100).await.unwrap()[..] {
+                for entry in entries {
+                    fs.lookup(dir, &entry.name).await.unwrap().unwrap();
+                }
+                offset = last.next;
+            }
+            fs.releasedir(handle)
+        });
+        reader.calls() - before
+    };
+    for frame in ["first", "second", "third"] {
+        assert!(list(&ws[3]) <= LAYERS / 30);
+        ws[0].save(dir, frame, noise(0, 10));
+        world.run_for(Duration::from_secs(3));
+    }
+    assert!(list(&ws[4]) <= LAYERS / 30);
 }
