@@ -1,5 +1,6 @@
 //! Finding out about names and inodes: from the session's cache under a valid lease, or else by asking a manager.
 
+mod guesses;
 mod predict;
 
 use std::cell::RefCell;
@@ -11,6 +12,7 @@ use larkfs_meta::{
     Query, Refusal, Token, WriteMode,
 };
 
+use self::guesses::Guesses;
 use self::predict::Predictor;
 use crate::files::{File, Open, OpenFiles};
 use crate::session::{Page, Session, inode_in};
@@ -24,11 +26,13 @@ pub(crate) struct Metadata {
     files: OpenFiles,
     session: Session,
     predictor: Rc<RefCell<Predictor>>,
+    guesses: Guesses,
 }
 
 impl Metadata {
     pub fn new(files: &OpenFiles, session: &Session) -> Metadata {
-        Metadata { files: files.clone(), session: session.clone(), predictor: Rc::default() }
+        let (predictor, guesses) = (Rc::default(), Guesses::new(session));
+        Metadata { files: files.clone(), session: session.clone(), predictor, guesses }
     }
 
     pub async fn lookup(&self, dir: Ino, name: &[u8]) -> Result<Option<Attr>> {
@@ -41,11 +45,16 @@ impl Metadata {
             };
             let attr = match attr.filter(|_| !self.files.has_writes(entry.ino)) {
                 Some(attr) => Ok(self.session.newest(attr)),
-                None => self.getattr(entry.ino).await,
+                None => {
+                    if let Some(listing) = self.listing_for_inode(dir, entry) {
+                        Box::pin(self.list(listing)).await;
+                    }
+                    self.getattr(entry.ino).await
+                }
             };
             match attr {
                 Ok(attr) if attr.nlink > 0 && entry.leads_to(&attr) => {
-                    self.predictor.borrow_mut().note_found(dir, &name, &attr);
+                    self.predictor.borrow_mut().note_found(dir, &name, &attr, self.session.host().now());
                     return Ok(Some(attr));
                 }
                 // The name has gone since, or leads elsewhere.
@@ -185,7 +194,8 @@ impl Metadata {
         }
         let listing = self.predictor.borrow_mut().listing_due(dir, self.session.host().now());
         if let Some(listing) = listing {
-            self.session.ask_unless_asked(Token::Listing(dir), listing).await;
+            Box::pin(self.list(listing)).await;
+            self.predictor.borrow_mut().note_entered(dir, self.session.host().now());
         } else {
             self.session.wait_if_asked(&Token::Listing(dir)).await;
             self.list_further_in_a_storm(dir);

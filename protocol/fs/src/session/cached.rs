@@ -24,6 +24,15 @@ impl Session {
         self.0.tokens.borrow().has_name(dir, name, ino)
     }
 
+    /// See [`Tokens::is_unused`].
+    pub fn is_unused(&self, token: &Token) -> bool {
+        self.0.tokens.borrow().is_unused(token)
+    }
+
+    pub fn has_token(&self, token: &Token) -> bool {
+        self.0.tokens.borrow().has(token)
+    }
+
     pub fn cached_entry(&self, dir: Ino, name: &Name) -> Option<Option<Entry>> {
         let (entry, _) = self.cached(|tokens, now| tokens.name(dir, name, now))?;
         if entry.is_some_and(|entry| entry.kind == Kind::Directory) {

@@ -53,7 +53,7 @@ impl Session {
     }
 
     /// Keeps those that are needed when their step comes.
-    pub(super) async fn give_back_in_steps(&self, tokens: Vec<Token>) {
+    pub async fn give_back_in_steps(&self, tokens: Vec<Token>) {
         let is_needed =
             |token: &Token| matches!(token, Token::Map(ino) | Token::Size(ino) if self.0.files.is_open(*ino));
         for step in tokens.chunks(TOKENS_PER_STEP_MAX) {

@@ -37,6 +37,7 @@ pub(crate) struct Held {
     /// For an inode: the last call that brought the right to open it without asking.
     right_to_open: Ticket,
     used: Instant,
+    was_used: bool,
     bytes: usize,
     known: Known,
 }
@@ -217,7 +218,7 @@ impl Tokens {
                     if let Some(held) = self.held.get_mut(&token)
                         && granted.binary_search(&token).is_ok()
                     {
-                        held.known = Known::Name(*entry);
+                        (held.known, held.was_used) = (Known::Name(*entry), true);
                     }
                 }
             }
@@ -242,7 +243,7 @@ impl Tokens {
         let held = self.held.entry(token).or_insert_with(|| {
             self.bytes += TOKEN_BYTES;
             let (bytes, known) = (TOKEN_BYTES, Known::Nothing);
-            Held { serial, since, right_to_open: Ticket::default(), used: now, bytes, known }
+            Held { serial, since, right_to_open: Ticket::default(), used: now, was_used: false, bytes, known }
         });
         held.serial = held.serial.max(serial);
     }
@@ -320,9 +321,14 @@ impl Tokens {
         matches!(known, Some(Known::Name(Some(entry))) if entry.ino == ino)
     }
 
+    /// Whether it is held, and no program has wanted what it covers.
+    pub fn is_unused(&self, token: &Token) -> bool {
+        self.held.get(token).is_some_and(|held| !held.was_used)
+    }
+
     pub fn get(&mut self, token: &Token, now: Instant) -> Option<&mut Held> {
         let held = self.held.get_mut(token)?;
-        held.used = now;
+        (held.used, held.was_used) = (now, true);
         Some(held)
     }
 

@@ -7,7 +7,7 @@ use larkfs_base::Ino;
 use larkfs_fs::{Access, Client};
 use larkfs_world::World;
 
-use crate::cluster::{Shorthand, Workstation, cluster, noise, save, time_of};
+use crate::cluster::{Shorthand, Workstation, cluster, manager_and_others, noise, save, time_of};
 
 const LAYERS: u64 = 3000;
 const LAYER_BYTES: usize = 2000;
@@ -71,6 +71,110 @@ fn a_reader_that_picks_a_few_or_takes_its_time_gets_only_one_page() {
         reader.run(async move |fs| fs.lookup(dir, b"1150").await).unwrap();
         assert!(before.1 - before.0 <= 2 * count + 2 && reader.calls() > before.1);
     }
+}
+
+const ASSETS: u64 = 100;
+const LAYERS_PER_ASSET: u64 = 10;
+
+/// A directory for each asset.
+fn assets(seed: u64) -> (World, Vec<Workstation>, Ino) {
+    let (world, ws) = cluster(seed, 5);
+    let top = ws[0].mkdir(Ino::ROOT, "assets");
+    for asset in 0..ASSETS {
+        let dir = ws[0].mkdir(top, &asset.to_string());
+        ws[0].run(async move |fs| {
+            join_all(
+                (0..LAYERS_PER_ASSET).map(async |it| save(&fs, dir, &it.to_string(), noise(it, 200)).await),
+            )
+            .await
+        });
+    }
+    world.run_for(Duration::from_secs(60));
+    (world, ws, top)
+}
+
+async fn walk(fs: &Client, top: Ino, path: &[u64]) -> Ino {
+    let mut found = top;
+    for name in path {
+        found = fs.lookup(found, name.to_string().as_bytes()).await.unwrap().unwrap().ino;
+    }
+    found
+}
+
+/// Returns the calls that it takes to find these layers of each asset.
+fn visit(reader: &Workstation, top: Ino, layers: std::ops::Range<u64>) -> u64 {
+    let before = reader.calls();
+    reader.run(async move |fs| {
+        for layer in layers {
+            for asset in 0..ASSETS {
+                walk(&fs, top, &[asset, layer]).await;
+            }
+        }
+    });
+    reader.calls() - before
+}
+
+/// How long the artist takes to overwrite a file, just after the render's machine has been cut off.
+fn time_of_save_without(world: &World, render: &Workstation, artist: &Workstation, file: Ino) -> Duration {
+    world.isolate(&render.computer);
+    time_of(world, || artist.close(artist.open_emptied(file)).unwrap())
+}
+
+fn bystander(ws: &[Workstation], file: Ino) -> &Workstation {
+    let manager = manager_and_others(ws, file).0.node.view().me();
+    ws.iter().rev().find(|it| it.node.view().me() != manager).unwrap()
+}
+
+#[test]
+fn a_scene_of_many_directories_takes_little_more_than_one_question_for_each() {
+    let (world, ws, top) = assets(3);
+    let calls = visit(&ws[3], top, 0..LAYERS_PER_ASSET);
+    println!("{calls} calls");
+    assert!(calls <= ASSETS * 5 / 4);
+    world.run_for(Duration::from_secs(5));
+    assert_eq!(visit(&ws[3], top, 0..LAYERS_PER_ASSET), 0);
+}
+
+#[test]
+fn a_render_that_comes_back_for_more_layers_gets_them_in_bulk_again() {
+    let (world, ws, top) = assets(4);
+    visit(&ws[3], top, 0..1);
+    world.run_for(Duration::from_secs(5));
+    assert_eq!(visit(&ws[3], top, 0..1), 0);
+    assert!(visit(&ws[3], top, 1..LAYERS_PER_ASSET) <= ASSETS * 3 / 2);
+}
+
+#[test]
+fn a_save_does_not_wait_for_a_dead_render_that_has_opened_only_the_file_beside_it() {
+    let (world, ws, top) = assets(5);
+    let [file, its_like] = [70, 71].map(|asset| ws[0].run(async move |fs| walk(&fs, top, &[asset, 5]).await));
+    let render = bystander(&ws, file);
+    visit(render, top, 0..1);
+    assert!(render.run(async move |fs| fs.cached_attr(its_like)).is_some());
+    world.run_for(Duration::from_secs(3));
+    assert!(time_of_save_without(&world, render, &ws[0], file) < Duration::from_millis(100));
+}
+
+#[test]
+fn nor_for_one_that_has_fetched_its_page_in_a_storm() {
+    let (world, ws, dir) = scene(6);
+    let [file, its_like] =
+        [1, 2].map(|last| ws[0].run(async move |fs| walk(&fs, dir, &[LAYERS - last * 1237]).await));
+    let render = bystander(&ws, file);
+    let load_a_third = || {
+        let before = render.calls();
+        render.run(async move |fs| {
+            for index in 0..LAYERS / 3 {
+                load(&fs, dir, index).await
+            }
+        });
+        render.calls() - before
+    };
+    load_a_third();
+    assert!(render.run(async move |fs| fs.cached_attr(its_like)).is_some());
+    world.run_for(Duration::from_secs(3));
+    assert_eq!(load_a_third(), 0);
+    assert!(time_of_save_without(&world, render, &ws[0], file) < Duration::from_millis(100));
 }
 
 #[test]
