@@ -158,7 +158,7 @@ Its code has been deleted. These entries still say much about Linux.
 
 ## History
 - [snapshots.md](snapshots.md): One consistent cut of the whole cluster, each minute.
-- [storms-of-lookups.md](storms-of-lookups.md): A render that opens thousands of layers gets the whole listing, page by page.
+- [storms-of-lookups.md](storms-of-lookups.md): A render gets a scene's names and layers in bulk, and gives back what it has not used. One new frame leaves a large directory cached.
 - [import.md](import.md): Small files move in by the batch, and large ones as unnamed files.
 - [backup.md](backup.md): A backup is a plain tree that equals a snapshot.
 - [no-copies-in-turn.md](no-copies-in-turn.md): Backups replace copying machines one by one, so disks no longer keep moved data.

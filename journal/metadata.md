@@ -43,7 +43,7 @@ That was the best series. On a quiet machine of 8 cores the allocator's gain was
 - **A rush that never ended.** After four listings in quick succession, every first lookup listed its directory, and that kept the rush going. A random lookup among ten million files
   fetched a thousand inodes. Now only a listing that is used keeps it going. **That has a cost.** A scene whose files are opened in no order returns to each directory too late to
   keep the rush on. `bench tree`'s cold search of 3,000 files now asks 654 to 715 times, against 334 to 337, and took 0.8, 1.2 and 1.5 s against 1.2, 0.9 and 1.1 (six nodes, a busy host).
-  The cold walk asks 159 times as before, and the repeats not at all. A rush that starts with more credit would probably have both; it was not tried.
+  The cold walk asks 159 times as before, and the repeats not at all. [storms-of-lookups.md](storms-of-lookups.md) has the cure.
 
 ## Tried, and not kept
 | | Result |
