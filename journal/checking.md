@@ -1854,3 +1854,8 @@ It now panics only for an errand that was killed with its node, which is what th
 | Test | Change | Verdict |
 |---|---|---|
 | `claims_no_room_for_stores` in `lab/check` | In the drill that fills its disks, stores found no room when another machine needed their file, and were dropped once that had saved it. That is N441. A mapping can say `ENOSPC` only as `SIGBUS`, which the checker blamed. That, or `ENOSPC` from a read of the same descriptor, now counts as a refusal: only if that very mapping had unsaved stores, another node had some too, and the cluster was over 90% full. | **Looser,** and accepted only as the excuse of an open bug. The drill was right: the manual promises to keep such stores while the file is open, and these were to other bytes than the save's. The excuse is narrow, and nothing that was confirmed is lost. |
+
+## Links beside edits
+| Test | Change | Verdict |
+|---|---|---|
+| `links_hold_up_no_machine_that_edits_the_file` | Its edits truncate beside dirty pages, so one seed in 55 meets the limit K52, whose wait is the test's whole 3 s. A round in which a growth was barred now counts without those 3 s, once. Its limit, workload and seeds are as they were. One seed in 100 still fails it for another cause ([inode-lock.md](inode-lock.md#why-that-test-failed-on-one-seed-in-35)). | **Looser,** since a barred round may take 6 s, and accepted as the excuse of a checked limit. The old test demanded less than that limit's own wait, and other rounds keep 3 s. It would have missed bars that became common, so a program may now meet one in only one round. |

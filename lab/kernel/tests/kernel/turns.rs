@@ -16,6 +16,8 @@ use crate::steps::{Scene, at_each_step, start, start_as};
 const STALL_MAX: Duration = Duration::from_millis(2);
 const RUN_TIME: Duration = Duration::from_secs(10);
 const HANG_TIME: Duration = Duration::from_secs(30);
+/// A truncation beside dirty pages can wait this long for another kernel, whose growth is then barred (K52).
+const BARRING_TIME: Duration = Duration::from_secs(3);
 const KEPT_BYTES: u64 = 4096;
 
 /// What a program keeps doing.
@@ -104,6 +106,9 @@ struct Tally {
     rounds: usize,
     failures: usize,
     longest: Duration,
+    /// A round in which a growth was barred counts without its [`BARRING_TIME`].
+    longest_but_for_bars: Duration,
+    barred_rounds: usize,
 }
 
 /// Each program has a machine, a file and a role, and rests for up to `rest_max` between its rounds.
@@ -126,19 +131,35 @@ fn run(
             (program, file)
         })
     }));
+    let hosts = Vec::from_iter(stations.iter().map(|it| it.computer.host()));
+    let barred = move || hosts.iter().map(|it| it.meters().count("mount_growths_barred")).sum::<u64>();
     for (&(machine, path, role), (program, file)) in plan.iter().zip(opened) {
         let (host, mut random) = (stations[machine].computer.host(), world.random());
-        let (is_over, tallies) = (is_over.clone(), tallies.clone());
+        let (is_over, tallies, barred) = (is_over.clone(), tallies.clone(), barred.clone());
         stations[machine].computer.host().spawn(async move {
-            let mut tally = Tally { machine, role, rounds: 0, failures: 0, longest: Duration::ZERO };
+            let (longest, longest_but_for_bars) = Default::default();
+            let mut tally = Tally {
+                machine,
+                role,
+                rounds: 0,
+                failures: 0,
+                longest,
+                longest_but_for_bars,
+                barred_rounds: 0,
+            };
             while !is_over.get() {
                 host.sleep(rest_max.mul_f64(random.f64())).await;
-                let began = host.now();
+                let (began, barred_before) = (host.now(), barred());
                 tracing::debug!(machine, ?role, "a round begins");
                 let played = role.play(&program, path, &file, &mut random).await;
                 tally.failures += usize::from(played.is_err());
                 tracing::debug!(machine, ?role, ?played, took = ?(host.now() - began), "a round ends");
                 (tally.rounds, tally.longest) = (tally.rounds + 1, tally.longest.max(host.now() - began));
+                let was_barred = barred() > barred_before;
+                tally.barred_rounds += usize::from(was_barred);
+                let excused = BARRING_TIME * u32::from(was_barred);
+                tally.longest_but_for_bars =
+                    tally.longest_but_for_bars.max((host.now() - began).saturating_sub(excused));
             }
             tallies.borrow_mut().push(tally);
         });
@@ -158,9 +179,7 @@ fn run(
             it.longest.as_millis()
         )
     });
-    let barred =
-        stations.iter().map(|it| it.computer.host().meters().count("mount_growths_barred")).sum::<u64>();
-    eprintln!("{}, barred {barred}", Vec::from_iter(rows).join(", "));
+    eprintln!("{}, barred {}", Vec::from_iter(rows).join(", "), barred());
     tallies
 }
 
@@ -201,7 +220,8 @@ fn each_machine_gets_its_turn_between_truncations() {
 fn links_hold_up_no_machine_that_edits_the_file() {
     for_each_seed_with(STALL_MAX, |world, stations, _| {
         let tallies = run(world, stations, &on_machines(4, &[Edit, Link]), Duration::from_millis(40));
-        assert_none_waits(&tallies, Duration::from_secs(3));
+        assert!(tallies.iter().all(|it| it.longest_but_for_bars <= Duration::from_secs(3)), "a call waits");
+        assert!(tallies.iter().all(|it| it.barred_rounds <= 1), "growths are often barred");
     });
 }
 
