@@ -31,7 +31,7 @@ fn copy_of(inode: &Inode) -> Option<KernelCopy> {
 
 impl Linux {
     /// Runs `call` on another thread.
-    fn run<T: 'static>(
+    pub(crate) fn run<T: 'static>(
         &self,
         errand: ErrandId,
         call: impl AsyncFnOnce(&Thread) -> T + 'static,
@@ -111,6 +111,10 @@ impl Kernel for Linux {
             advances_direct_files: !self.keeps_positions.get(),
             copies_write_backs: !self.settings.is_recent,
         }
+    }
+
+    fn twin_mount(&self) -> Option<Rc<dyn larkfs_vfs::TwinMount>> {
+        self.has_twins.get().then(|| self.hidden.clone() as _)
     }
 
     fn expire(&self, vnode: Vnode) -> bool {

@@ -66,7 +66,7 @@ pub(crate) fn truncation(size: u64, fh: Fh) -> AttrChange {
 }
 
 /// Each page's index, and its part of `bytes`.
-fn parts_of(bytes: Range<u64>) -> impl Iterator<Item = (u64, Range<u64>)> {
+pub(crate) fn parts_of(bytes: Range<u64>) -> impl Iterator<Item = (u64, Range<u64>)> {
     (bytes.start / PAGE_BYTES..bytes.end.div_ceil(PAGE_BYTES)).map(move |index| {
         let start = index * PAGE_BYTES;
         (index, bytes.start.saturating_sub(start)..(bytes.end - start).min(PAGE_BYTES))
@@ -98,6 +98,10 @@ impl File {
     async fn ask<T>(&self, request: impl AsyncFnOnce(&Vfs, Origin, Vnode, Fh) -> Result<T>) -> Result<T> {
         let (thread, inode, fh) = self.begin();
         thread.ask(async |vfs, origin| request(vfs, origin, inode.vnode, fh).await).await
+    }
+
+    pub fn has_twin(&self) -> bool {
+        self.opened.linux.hidden.has(self.opened.reply.fh)
     }
 
     pub fn has_direct_io(&self) -> bool {
@@ -269,6 +273,10 @@ impl File {
         thread.linux.write_lengths.borrow_mut().insert(thread.origin.thread, data.len() as u64);
         let locked = inode.lock.exclusive().await;
         let appends = append || matches!(call, SystemCall::Write { appends: Some(true), .. });
+        if self.has_twin() {
+            assert!(!appends, "no append to a twin is modelled");
+            return thread.linux.hidden.write(&thread, inode, fh, offset, data).await;
+        }
         let mut at = if appends { inode.size() } else { offset };
         let (start, end) = (at, at + data.len() as u64);
         if !flags.direct {

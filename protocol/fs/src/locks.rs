@@ -280,7 +280,8 @@ impl Locks {
         let mut mapped = self.files.all();
         mapped.retain(|file| {
             (file.ino == locked || file.sharing.get() == Sharing::No)
-                && self.files.present_and_former_mappers(file).next().is_some()
+                && (self.files.present_and_former_mappers(file).next().is_some()
+                    || file.tenure.is(crate::files::Activity::WritingUnseen))
         });
         if mapped.is_empty() {
             return written;

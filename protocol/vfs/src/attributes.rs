@@ -42,6 +42,7 @@ impl Vfs {
         if self.has_taker(vnode) {
             Box::pin(self.look_for_stamp(vnode)).await;
         }
+        self.twins.cut(vnode).await;
         self.await_before_retry(origin, vnode).await;
         let mut attr = self.present_attr(vnode).await?;
         if fh.is_some() && self.await_swept_write(origin, vnode).await {
@@ -157,6 +158,7 @@ impl Vfs {
         if let Errand::Refresh(of, attr) = errand
             && of == vnode
             && !self.has_taker(vnode)
+            && !self.twins.is_caching(vnode)
         {
             self.note_refresher(origin, vnode, attr.size);
             return Ok(self.before_unlinks(vnode, self.with_newest_rights(vnode, *attr)));
@@ -172,6 +174,16 @@ impl Vfs {
 
     pub async fn setattr(&self, origin: Origin, vnode: Vnode, change: AttrChange) -> Result<AttrReply> {
         self.note_locked(vnode);
+        if let Some(pages) = self.pages.of(vnode).filter(|_| self.twins.is_caching(vnode)) {
+            let _idle = pages.writing.pauses.idle();
+            // The twin would keep its size, and its writes would clear no setuid bit.
+            match change.size.is_some()
+                || change.mode.is_some_and(|it| Revocation::Everything.apply_to(it) != it)
+            {
+                true => self.retire_twin(vnode).await,
+                false => self.twins.cut(vnode).await,
+            }
+        }
         match self.errands.of(origin) {
             None => {}
             Some(Errand::ShowTimes) => return self.present_times(origin, vnode),

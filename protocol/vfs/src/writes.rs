@@ -396,6 +396,7 @@ impl Vfs {
         let pages = self.pages.of(vnode).ok_or(Error::Unusable)?;
         let _locked = (pages.writing.former_ends.begin_request(), pages.writing.pauses.idle());
         pages.writing.contest.end();
+        self.twins.cut(vnode).await;
         self.hear_witnesses(&pages).await;
         let append = pages.writing.awaiting_fsync.take().filter(|it| it.0 == origin.thread);
         let saved =
@@ -417,6 +418,7 @@ impl Vfs {
         self.note_close(&pages, fh);
         pages.writing.closes.note(fh, origin.thread);
         pages.writing.contest.end();
+        self.twins.cut(vnode).await;
         self.hear_witnesses(&pages).await;
         let owner = LockOwner { family: LockFamily::Fcntl, id: lock_owner };
         let handle = self.handle_after_stores(vnode, fh).await;

@@ -26,4 +26,5 @@ mod strays;
 mod stress;
 mod synchronous;
 mod turns;
+mod twins;
 mod writes;

@@ -115,6 +115,11 @@ impl Vfs {
         range: Range<u64>,
         mode: AllocateMode,
     ) -> Result<()> {
+        if let Some(pages) = self.pages.of(vnode).filter(|_| self.twins.is_caching(vnode)) {
+            self.note_locked(vnode);
+            let _idle = pages.writing.pauses.idle();
+            self.retire_twin(vnode).await;
+        }
         let (pages, caller) = (self.pages.of(vnode).ok_or(Error::Unusable)?, self.kernel.caller(origin));
         let revoke = revocation(!keeps_set_ids(&caller));
         self.note_locked(vnode);
