@@ -88,6 +88,6 @@ impl From<OpenReply> for OpenOut {
         let open_flags = flag(direct_io, abi::FOPEN_DIRECT_IO)
             | flag(keep_cache, abi::FOPEN_KEEP_CACHE | abi::FOPEN_CACHE_DIR)
             | flag(no_flush, abi::FOPEN_NOFLUSH);
-        OpenOut { fh: fh.0, open_flags, padding: 0 }
+        OpenOut { fh: fh.0, open_flags, backing_id: 0 }
     }
 }
