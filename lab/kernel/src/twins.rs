@@ -74,9 +74,10 @@ impl HiddenMount {
                 twin.valid_until.set(thread.linux.end_of(timeout));
             }
         }
+        let writes_through = twin.is_setuid.get();
         thread.may_be_preempted().await;
         let locked = twin.lock.exclusive().await;
-        if twin.is_setuid.get() {
+        if writes_through {
             let flags = WriteFlags { direct: true, ..WriteFlags::default() };
             thread
                 .ask(async |vfs, origin| vfs.write(origin, vnode, fh, offset, InMemory(data), flags).await)
