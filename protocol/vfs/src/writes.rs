@@ -418,7 +418,8 @@ impl Vfs {
         self.note_close(&pages, fh);
         pages.writing.closes.note(fh, origin.thread);
         pages.writing.contest.end();
-        self.twins.cut(vnode).await;
+        // Otherwise its commit could not give the token back.
+        self.retire_twin(vnode).await;
         self.hear_witnesses(&pages).await;
         let owner = LockOwner { family: LockFamily::Fcntl, id: lock_owner };
         let handle = self.handle_after_stores(vnode, fh).await;
