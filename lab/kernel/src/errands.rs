@@ -118,6 +118,7 @@ impl Kernel for Linux {
     }
 
     fn expire(&self, vnode: Vnode) -> bool {
+        self.hidden.shut_gate(vnode);
         let Some(inode) = self.inode(vnode) else { return false };
         self.void_answers(&inode);
         inode.valid_until.set(Instant::default());
@@ -156,7 +157,7 @@ impl Kernel for Linux {
 
     fn load_page(&self, vnode: Vnode, offset: u64) -> Finished {
         self.run_on_open(vnode, async move |thread, inode| {
-            let reply = OpenReply { fh: Fh::OF_ERRANDS, direct_io: false, keep_cache: true, no_flush: true };
+            let reply = OpenReply::for_errand(None);
             _ = File::new(thread, inode.clone(), Default::default(), reply).send(offset, 1).await
         })
     }

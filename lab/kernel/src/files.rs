@@ -9,8 +9,8 @@ use larkfs_base::Bytes;
 use larkfs_fs::{Attr, Lock, LockFamily, LockOwner, Seek, XattrMode};
 use larkfs_vfs::Payload::InMemory;
 use larkfs_vfs::{
-    AllocateMode, AttrChange, Error, Fh, Keeper, OpenFlags, OpenReply, Origin, ReadInto, Result, SystemCall,
-    Time, Vfs, Vnode, WriteFlags,
+    AccessMode, AllocateMode, AttrChange, Error, Fh, Keeper, OpenFlags, OpenReply, Origin, ReadInto, Result,
+    SystemCall, Time, Vfs, Vnode, WriteFlags,
 };
 
 use crate::inodes::Inode;
@@ -101,7 +101,9 @@ impl File {
     }
 
     pub fn has_twin(&self) -> bool {
-        self.opened.linux.hidden.has(self.opened.reply.fh)
+        self.opened.reply.backing.is_some()
+            && self.opened.flags.access == AccessMode::WriteOnly
+            && !self.has_direct_io()
     }
 
     pub fn has_direct_io(&self) -> bool {
@@ -273,9 +275,10 @@ impl File {
         thread.linux.write_lengths.borrow_mut().insert(thread.origin.thread, data.len() as u64);
         let locked = inode.lock.exclusive().await;
         let appends = append || matches!(call, SystemCall::Write { appends: Some(true), .. });
-        if self.has_twin() {
-            assert!(!appends, "no append to a twin is modelled");
-            return thread.linux.hidden.write(&thread, inode, fh, offset, data).await;
+        if self.has_twin()
+            && thread.linux.hidden.write(&thread, inode, fh, (!appends).then_some(offset), &data).await?
+        {
+            return Ok(());
         }
         let mut at = if appends { inode.size() } else { offset };
         let (start, end) = (at, at + data.len() as u64);

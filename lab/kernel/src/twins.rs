@@ -1,15 +1,19 @@
 //! The hidden mount, which has the write-back cache, and the writes that are passed through to it.
 //!
-//! Linux promises no order among dirty pages, so they are sent from the last to the first. Nothing maps a twin here, and a
-//! node's death is not modelled for it.
+//! Linux promises no order among dirty pages, so they are sent from the last to the first. Only a write-only handle gets a
+//! twin here. The visible inode's pages stand for those of a retired one.
 
 use std::cell::{Cell, RefCell};
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::rc::{Rc, Weak};
+use std::time::Duration;
 
+use futures::FutureExt;
+use futures::future::ready;
 use larkfs_base::{Bytes, Instant};
-use larkfs_vfs::Payload::InMemory;
-use larkfs_vfs::{ErrandId, Fh, Finished, Result, SystemCall, TwinMount, Vnode, WriteFlags};
+use larkfs_vfs::{
+    AccessMode, ErrandId, Fh, Finished, OpenFlags, Origin, ReadInto, Result, SystemCall, TwinMount, Vnode,
+};
 
 use crate::files::parts_of;
 use crate::inodes::{Inode, RwLock};
@@ -32,24 +36,35 @@ struct Twin {
 
 pub(crate) struct HiddenMount {
     linux: Weak<Linux>,
-    twins: RefCell<BTreeMap<Fh, Rc<Twin>>>,
+    twins: RefCell<BTreeMap<Vnode, Rc<Twin>>>,
+    /// The threads that are making a file for writing only.
+    creators: RefCell<BTreeSet<u32>>,
 }
 
 impl HiddenMount {
     pub fn new(linux: Weak<Linux>) -> Rc<HiddenMount> {
-        Rc::new(HiddenMount { linux, twins: RefCell::default() })
+        Rc::new(HiddenMount { linux, twins: RefCell::default(), creators: RefCell::default() })
     }
 
-    pub fn has(&self, fh: Fh) -> bool {
-        self.twin(fh).is_some()
+    pub fn note_creator(&self, thread: &Thread, flags: OpenFlags) {
+        self.creators
+            .borrow_mut()
+            .extend((flags.access == AccessMode::WriteOnly).then_some(thread.origin.thread));
+    }
+
+    pub fn shut_gate(&self, vnode: Vnode) {
+        if let Some(twin) = self.twin(vnode) {
+            twin.valid_until.take();
+            twin.version.update(|version| version + 1);
+        }
     }
 
     pub fn shut_all_gates(&self) {
-        self.twins.borrow().keys().for_each(|&fh| self.shut_gate(fh));
+        self.twins.borrow().keys().for_each(|&vnode| self.shut_gate(vnode));
     }
 
-    fn twin(&self, fh: Fh) -> Option<Rc<Twin>> {
-        self.twins.borrow().get(&fh).cloned()
+    fn twin(&self, vnode: Vnode) -> Option<Rc<Twin>> {
+        self.twins.borrow().get(&vnode).cloned()
     }
 
     fn run<T: 'static>(&self, call: impl AsyncFnOnce(&Thread) -> T + 'static) -> Finished<T> {
@@ -57,50 +72,62 @@ impl HiddenMount {
     }
 
     /// `fuse_passthrough_write_iter`, and within it `fuse_cache_write_iter`. The caller has the visible inode's lock.
+    /// An append has no `offset`. False if it must write through.
     pub async fn write(
         &self,
         thread: &Thread,
         inode: &Inode,
         fh: Fh,
-        offset: u64,
-        data: Bytes,
-    ) -> Result<()> {
-        let (twin, vnode) = (self.twin(fh).expect("the handle has one"), inode.vnode);
-        let end = offset + data.len() as u64;
+        offset: Option<u64>,
+        data: &[u8],
+    ) -> Result<bool> {
+        let (twin, vnode) = (self.twin(inode.vnode).expect("the handle has one"), inode.vnode);
         if thread.linux.host.now() >= twin.valid_until.get() {
             let version = twin.version.get();
-            let timeout = thread.inquire(async |vfs, _| vfs.twins_gate(vnode).await).await?;
+            let timeout = thread.inquire(async |vfs, origin| vfs.twins_gate(origin, vnode, fh).await).await?;
             if twin.version.get() == version {
                 twin.valid_until.set(thread.linux.end_of(timeout));
             }
         }
-        let writes_through = twin.is_setuid.get();
+        if twin.is_setuid.get() {
+            return Ok(false);
+        }
         thread.may_be_preempted().await;
         let locked = twin.lock.exclusive().await;
-        if writes_through {
-            let flags = WriteFlags { direct: true, ..WriteFlags::default() };
-            thread
-                .ask(async |vfs, origin| vfs.write(origin, vnode, fh, offset, InMemory(data), flags).await)
-                .await?;
-        } else {
-            thread.copy_into(&twin, vnode, offset, &data).await?;
-        }
+        let offset = offset.unwrap_or(twin.size.get());
+        thread.copy_into(&twin, (vnode, fh), offset, data).await?;
         drop(locked);
         thread.may_be_preempted().await;
-        thread.linux.note_written(inode, end);
-        Ok(())
+        thread.linux.note_written(inode, offset + data.len() as u64);
+        Ok(true)
+    }
+
+    fn run_on(&self, vnode: Vnode, call: impl AsyncFnOnce(&Thread, &Twin) + 'static) -> Finished {
+        let twin = self.twin(vnode);
+        self.run(async move |thread| {
+            if let Some(twin) = twin {
+                call(thread, &twin).await
+            }
+        })
     }
 }
 
 impl Thread {
-    async fn copy_into(&self, twin: &Twin, vnode: Vnode, offset: u64, mut data: &[u8]) -> Result<()> {
+    async fn copy_into(
+        &self,
+        twin: &Twin,
+        (vnode, fh): (Vnode, Fh),
+        offset: u64,
+        mut data: &[u8],
+    ) -> Result<()> {
         for (index, part) in parts_of(offset..offset + data.len() as u64) {
             let start = index * PAGE_BYTES;
             let mut page = Vec::new();
             if !twin.pages.borrow().contains_key(&index) && part != (0..PAGE_BYTES) && start < twin.size.get()
             {
-                let fill =
-                    self.inquire(async |vfs, _| vfs.fill_twin(vnode, start, PAGE_BYTES as usize).await);
+                let fill = self.inquire(async |vfs, origin| {
+                    vfs.read_twin(origin, vnode, fh, (start, PAGE_BYTES as usize), ReadInto::Pages).await
+                });
                 page = fill.await?.to_bytes().to_vec();
             }
             page.resize(PAGE_BYTES as usize, 0);
@@ -134,10 +161,7 @@ impl Thread {
             }
             data.truncate((twin.size.get() - start) as usize);
             let data = Bytes::from(data);
-            let sent = self.ask(async |vfs, _| {
-                vfs.write_back_twin(vnode, start, data).await;
-                Ok(())
-            });
+            let sent = self.ask(async |vfs, _| vfs.write_back_twin(vnode, start, data).await);
             let _its_node_may_have_died = sent.await;
         }
     }
@@ -162,41 +186,56 @@ impl Linux {
 }
 
 impl TwinMount for HiddenMount {
-    fn make(&self, twin: Fh, vnode: Vnode) -> Finished<bool> {
+    fn opens_to_empty(&self, origin: Origin) -> Finished<Option<bool>> {
+        ready(self.creators.borrow_mut().remove(&origin.thread).then_some(false)).boxed_local()
+    }
+
+    fn make(&self, vnode: Vnode) -> Finished<Option<u32>> {
         let (lock, sending, size, pages, valid_until, version, is_setuid) = Default::default();
         let made = Twin { vnode, lock, sending, size, pages, valid_until, version, is_setuid };
-        self.twins.borrow_mut().insert(twin, Rc::new(made));
-        self.run(async |_| true)
+        self.twins.borrow_mut().insert(vnode, Rc::new(made));
+        self.run(async |_| Some(1))
     }
 
-    fn shut_gate(&self, twin: Fh) {
-        if let Some(twin) = self.twin(twin) {
-            twin.valid_until.take();
-            twin.version.update(|version| version + 1);
-        }
+    fn adopt(&self, _: Vnode, _: u32) {}
+
+    /// [`Linux::squeeze_twins`] stands for it.
+    fn stream(&self, _: Vnode, _: Duration) {}
+
+    fn send_pages(&self, vnode: Vnode) -> Finished<Duration> {
+        let sent = self.run_on(vnode, async |thread, twin| thread.send_pages(twin, usize::MAX).await);
+        sent.map(|()| Duration::ZERO).boxed_local()
     }
 
-    fn sync(&self, twin: Fh) -> Finished {
-        let twin = self.twin(twin);
-        self.run(async move |thread| {
-            let Some(twin) = twin else { return };
+    fn sync(&self, vnode: Vnode) -> Finished {
+        self.run_on(vnode, async move |thread, twin| {
             let _locked = twin.lock.exclusive().await;
-            thread.send_pages(&twin, usize::MAX).await;
+            thread.send_pages(twin, usize::MAX).await;
             let _may_have_gone =
-                thread.ask(async |vfs, origin| vfs.fsync_twin(origin, twin.vnode).await).await;
+                thread.ask(async |vfs, origin| vfs.fsync_twin(origin, vnode, Fh::OF_ERRANDS).await).await;
         })
     }
 
-    fn write_through(&self, twin: Fh) -> Finished {
-        let twin = self.twin(twin);
-        self.run(async move |_| {
-            let Some(twin) = twin else { return };
+    fn write_through(&self, vnode: Vnode) -> Finished {
+        self.run_on(vnode, async |_, twin| {
             let _locked = twin.lock.exclusive().await;
             twin.is_setuid.set(true);
         })
     }
 
-    fn discard(&self, twin: Fh) {
-        self.twins.borrow_mut().remove(&twin);
+    fn size(&self, _: Vnode) -> Finished<Option<u64>> {
+        ready(None).boxed_local()
+    }
+
+    fn raise_size(&self, _: Vnode, _: u64) -> Finished {
+        ready(()).boxed_local()
+    }
+
+    fn truncate(&self, _: Vnode, _: u64) -> Finished {
+        ready(()).boxed_local()
+    }
+
+    fn discard(&self, vnode: Vnode) {
+        self.twins.borrow_mut().remove(&vnode);
     }
 }

@@ -23,7 +23,7 @@ use crate::shared::Shared;
 use crate::spill::{Backlog, SpillFile};
 use crate::wire::Device;
 
-const DESCRIPTORS: usize = 7;
+const DESCRIPTORS: usize = 9;
 /// A keeper that takes longer is frozen.
 const HANDOVER_TIME_MAX: Duration = Duration::from_secs(5);
 
@@ -42,6 +42,8 @@ pub(crate) struct Connection {
     pub listener: UnixListener,
     /// Linux allows a user 128 of these, so a host that simulates a large cluster has too few.
     pub group: Option<Group>,
+    /// Of the [hidden mount](crate::twins). Only a connection with a group has one.
+    pub hidden_root: Option<OwnedFd>,
 }
 
 impl Connection {
@@ -50,6 +52,7 @@ impl Connection {
         device_number: u64,
         features: u64,
         group: Option<Group>,
+        hidden_root: Option<OwnedFd>,
     ) -> io::Result<Connection> {
         let (memory, name) = (Shared::create()?, format!("larkfs-keeper-{:016x}", fastrand::u64(..)));
         let (shared, listener) =
@@ -70,6 +73,7 @@ impl Connection {
             keepers_bell: bell()?,
             listener,
             group,
+            hidden_root,
         })
     }
 
@@ -107,6 +111,7 @@ impl Connection {
             self.spill.0.as_fd(),
         ];
         descriptors.extend(self.group.iter().map(|group| group.0.as_fd()));
+        descriptors.extend(self.device.sources().skip(1).chain(self.hidden_root.as_ref().map(AsFd::as_fd)));
         let node = self.shared.nodes.load(SeqCst).to_ne_bytes();
         let mut space = [MaybeUninit::uninit(); rustix::cmsg_space!(ScmRights(DESCRIPTORS))];
         let mut control = SendAncillaryBuffer::new(&mut space);
@@ -126,12 +131,24 @@ impl Connection {
             return Err(io::ErrorKind::UnexpectedEof.into());
         };
         let mut next = || descriptors.next().ok_or(io::ErrorKind::UnexpectedEof);
-        let (device, memory) = (Device(Arc::new(next()?)), File::from(next()?));
+        let (device, memory) = (next()?.into(), File::from(next()?));
         let (shared, nodes_bell, keepers_bell) = (Shared::map(&memory)?, Bell(next()?), Bell(next()?));
         let (listener, spill) = (next()?.into(), Arc::new(SpillFile(next()?.into())));
         let group = next().ok().map(Group);
+        let (device, hidden_root) = (Device(device, next().ok().map(Arc::new)), next().ok());
         let backlog = Backlog::default();
-        Ok(Connection { device, shared, memory, spill, backlog, nodes_bell, keepers_bell, listener, group })
+        Ok(Connection {
+            device,
+            shared,
+            memory,
+            spill,
+            backlog,
+            nodes_bell,
+            keepers_bell,
+            listener,
+            group,
+            hidden_root,
+        })
     }
 }
 

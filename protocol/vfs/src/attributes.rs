@@ -42,7 +42,9 @@ impl Vfs {
         if self.has_taker(vnode) {
             Box::pin(self.look_for_stamp(vnode)).await;
         }
-        self.twins.cut(vnode).await;
+        if self.twins.is_caching(vnode) {
+            Box::pin(self.gather_from_twin(vnode)).await;
+        }
         self.await_before_retry(origin, vnode).await;
         let mut attr = self.present_attr(vnode).await?;
         if fh.is_some() && self.await_swept_write(origin, vnode).await {
@@ -158,7 +160,7 @@ impl Vfs {
         if let Errand::Refresh(of, attr) = errand
             && of == vnode
             && !self.has_taker(vnode)
-            && !self.twins.is_caching(vnode)
+            && self.prepare_twin_for_refresh(origin, vnode, attr.size).await
         {
             self.note_refresher(origin, vnode, attr.size);
             return Ok(self.before_unlinks(vnode, self.with_newest_rights(vnode, *attr)));
@@ -174,15 +176,8 @@ impl Vfs {
 
     pub async fn setattr(&self, origin: Origin, vnode: Vnode, change: AttrChange) -> Result<AttrReply> {
         self.note_locked(vnode);
-        if let Some(pages) = self.pages.of(vnode).filter(|_| self.twins.is_caching(vnode)) {
-            let _idle = pages.writing.pauses.idle();
-            // The twin would keep its size, and its writes would clear no setuid bit.
-            match change.size.is_some()
-                || change.mode.is_some_and(|it| Revocation::Everything.apply_to(it) != it)
-            {
-                true => self.retire_twin(vnode).await,
-                false => self.twins.cut(vnode).await,
-            }
+        if self.twins.is_in_use(vnode) {
+            Box::pin(self.prepare_twin_for_change(origin, vnode, change)).await;
         }
         match self.errands.of(origin) {
             None => {}
@@ -221,7 +216,10 @@ impl Vfs {
         let changed: Result<Attr> = changed.await;
         ScopeGuard::into_inner(unanswered);
         let reply = self.impose(origin, vnode, vnode, changed?);
-        set.size.inspect(|_| self.note_that_writes_will_ask(vnode));
+        if set.size.is_some() {
+            self.note_that_writes_will_ask(vnode);
+            self.resize_twin(vnode, reply.attr.size).await;
+        }
         Ok(reply)
     }
 

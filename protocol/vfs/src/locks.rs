@@ -19,6 +19,7 @@ impl Vfs {
     /// `SETLK`.
     pub async fn try_lock(&self, origin: Origin, fh: Fh, lock: Lock) -> Result<()> {
         self.client_of(origin).lock(fh.handle(), lock, false).await?;
+        self.rest_all_twins().await;
         self.await_true_sizes().await;
         Ok(())
     }
@@ -45,6 +46,7 @@ impl Vfs {
                 Either::Right((waited, _)) => waited?,
             }
         }
+        self.rest_all_twins().await;
         self.await_true_sizes().await;
         Ok(())
     }

@@ -88,6 +88,17 @@ pub enum Note {
         thread: u32,
         process: u32,
     },
+    /// From level 8, as is the next. The open file has a twin, which is retired unless it has an `owner`.
+    Twin {
+        vnode: Vnode,
+        backing: u32,
+        owner: Option<Fh>,
+    },
+    /// The handle is passed through, and has opened the twin unless it has an `opener`.
+    Passed {
+        fh: Fh,
+        opener: Option<u32>,
+    },
 }
 
 /// A directory, and a name in it. The name is empty if it is too long.

@@ -306,6 +306,9 @@ impl Vfs {
             pages.swept().await;
         }
         pages.writing.strays.until_size_has_risen().await;
+        if grows && flags.direct {
+            self.raise_twin(vnode, aim.end).await;
+        }
         if grows || !is_in_pages {
             self.note_aim(&pages, origin.thread, aim.clone());
         }
@@ -396,7 +399,7 @@ impl Vfs {
         let pages = self.pages.of(vnode).ok_or(Error::Unusable)?;
         let _locked = (pages.writing.former_ends.begin_request(), pages.writing.pauses.idle());
         pages.writing.contest.end();
-        self.twins.cut(vnode).await;
+        self.rest_twin(vnode).await;
         self.hear_witnesses(&pages).await;
         let append = pages.writing.awaiting_fsync.take().filter(|it| it.0 == origin.thread);
         let saved =
@@ -418,8 +421,7 @@ impl Vfs {
         self.note_close(&pages, fh);
         pages.writing.closes.note(fh, origin.thread);
         pages.writing.contest.end();
-        // Otherwise its commit could not give the token back.
-        self.retire_twin(vnode).await;
+        self.rest_twin(vnode).await;
         self.hear_witnesses(&pages).await;
         let owner = LockOwner { family: LockFamily::Fcntl, id: lock_owner };
         let handle = self.handle_after_stores(vnode, fh).await;

@@ -1,82 +1,177 @@
-"""New files whose writes go to a twin (journal/twins.md). With `plain`, the same calls are made without twins.
+"""New and emptied files, whose writes go to a twin (journal/twins.md).
 
-Exits 1 if a byte or a size is wrong.
+Exits 1 if a byte, a size or a time is wrong, or if a plain save has not kept its twin.
 """
+import errno, subprocess
+from typing import Any, Callable
 from kernel_cases import *
 
-if "plain" in sys.argv:
-    sys.argv.remove("plain")
-else:
-    os.environ["LARKFS_EXPERIMENTAL_TWINS"] = "1"
+os.environ["LARKFS_EXPERIMENTAL_TWINS"] = "1"
+ONES, Verdict = b"1" * 6000, tuple[bool, str]
 
 
-def create(path):
-    return os.open(path, os.O_WRONLY | os.O_CREAT | os.O_EXCL)
+def twins(cluster: Any) -> tuple[float, float]:
+    """How many the first node has made, and how many of them it has retired."""
+    meters = cluster.meters(0)
+    return meters.get("mount_twins", 0), meters.get("mount_twins_retired", 0)
 
 
-def saves_in_small_calls(_, a, b, c):
-    data, times, wrong = memoryview(os.urandom(20 * MIB)), [], 0
-    for _ in range(5):
-        began, fd = time.time(), create(a + ".new")
-        for at in range(0, len(data), PAGE):
-            os.write(fd, data[at:at + PAGE])
-        written = time.time()
-        os.fchmod(fd, 0o640), os.close(fd), os.rename(a + ".new", a)
-        times.append(f"{(written - began) * 1e6 * PAGE / len(data):.1f} us a call, {(time.time() - began) * 1e3:.0f} ms")
-        wrong += contents(b, 0, 2 * len(data)) != data
-    return wrong, f"{wrong} saves were wrong; " + "; ".join(times)
+def create(cluster: Any, path: str, access: int = os.O_RDWR) -> int:
+    """The file has 6,000 bytes that only the kernel knows of."""
+    before, fd = twins(cluster)[0], os.open(path, access | os.O_CREAT | os.O_TRUNC)
+    if twins(cluster)[0] != before + 1:
+        raise LookupError("the file has no twin, which takes Linux 6.16")
+    os.write(fd, ONES)
+    return fd
 
 
-def beside(a, b, meanwhile, expected):
-    """The writer has 6,000 unsaved bytes, and adds 100 afterwards."""
-    fd = create(a)
-    os.write(fd, b"1" * 6000)
-    sizes = os.fstat(fd).st_size, os.lseek(fd, 0, os.SEEK_END)
-    os.pwrite(fd, b"1", 5999), meanwhile(fd), os.write(fd, b"2" * 100), os.close(fd)
-    found = [contents(path, 0, MIB) for path in (a, b)]
-    return sizes != (6000, 6000) or found != [expected + b"2" * 100] * 2, f"sizes {sizes}, and then {list(map(len, found))}"
+def compare(*pairs: tuple[Any, Any]) -> Verdict:
+    wrong = [f"{number}: {found!r:.60} is not {wanted!r:.60}" for number, (found, wanted) in enumerate(pairs) if found != wanted]
+    return bool(wrong), "; ".join(wrong) or "all is as written"
 
 
-def a_reader_here(_, a, b, c):
-    seen = []
-    is_wrong, said = beside(a, b, lambda _: seen.append(contents(a, 0, MIB)), b"1" * 6000)
-    return is_wrong or seen != [b"1" * 6000], said
+def whole(path: str) -> bytes:
+    return contents(path, 0, 512 * MIB)
 
 
-def a_reader_elsewhere(_, a, b, c):
-    return beside(a, b, lambda _: contents(c), b"1" * 6000)
+def plain_saves(cluster: Any, a: str, b: str, c: str) -> Verdict:
+    """Each is made twice, so that the second goes over the first."""
+    data, before, found = os.urandom(3 * MIB + 17), twins(cluster), []
+
+    def by_python() -> None:
+        with open(a, "wb") as file:
+            for at in range(0, len(data), 1000):
+                file.write(data[at:at + 1000])
+
+    def by_mkstemp() -> None:
+        fd, draft = tempfile.mkstemp(dir=os.path.dirname(a))
+        os.write(fd, bytes(8) + data[8:5000]), os.fsync(fd), os.write(fd, data[5000:]), os.pwrite(fd, data[:8], 0)
+        found.append(((os.fstat(fd).st_size, os.lseek(fd, 0, os.SEEK_END), os.pread(fd, 9, 0)), (len(data), len(data), data[:9])))
+        os.fchmod(fd, 0o640), os.close(fd), os.rename(draft, a)
+
+    def by_shell() -> None:
+        subprocess.run(["sh", "-c", '{ dd bs=4k count=100 iflag=fullblock; cat; } > "$0" 2> /dev/null', a], input=data)
+
+    for way in 2 * [by_python, by_mkstemp, by_shell]:
+        way(), found.append((whole(b), data)), found.append((whole(a), data))
+    made, retired = twins(cluster)
+    return compare((made - before[0], 6), (retired - before[1], 0), *found)
 
 
-def a_writer_here(_, a, b, c):
-    return beside(a, b, lambda _: save(a, b"9", 5000), b"1" * 5000 + b"9" + b"1" * 999)
+def a_save_longer_than_the_buffer(cluster: Any, a: str, b: str, c: str) -> Verdict:
+    fd, before, block = create(cluster, a), twins(cluster), os.urandom(MIB)
+    [os.pwrite(fd, block, number * MIB) for number in range(200)]
+    # The kernel has dropped that page by now.
+    os.pwrite(fd, b"late", MIB + 5), os.close(fd)
+    return compare((twins(cluster), before), (whole(b), block + block[:5] + b"late" + block[9:] + 198 * block))
 
 
-def a_writer_elsewhere(_, a, b, c):
-    return beside(a, b, lambda _: save(c, b"9", 5000), b"1" * 5000 + b"9" + b"1" * 999)
+def beside(name: str, meanwhile: Callable[[Any, int, str, str], Any], expected: bytes) -> Callable[..., Verdict]:
+    """The writer adds 100 bytes afterwards, and reads all back if it can."""
+    def case(cluster: Any, a: str, b: str, c: str) -> Verdict:
+        found, wanted = [], expected[:6000].ljust(6000, b"\0") + b"2" * 100 + expected[6100:]
+        for access in os.O_WRONLY, os.O_RDWR:
+            fd = create(cluster, f"{a}{access}", access)
+            meanwhile(cluster, fd, f"{a}{access}", f"{c}{access}")
+            if access == os.O_RDWR:
+                found.append((os.pread(fd, MIB, 0), expected))
+            found.append((os.fstat(fd).st_size, len(expected)))
+            os.write(fd, b"2" * 100), found.append((whole(f"{a}{access}"), wanted)), os.close(fd)
+            found += [(whole(f"{path}{access}"), wanted) for path in (a, b)]
+        return compare(*found)
+    case.__name__ = name
+    return case
 
 
-def a_truncation_here(_, a, b, c):
-    return beside(a, b, lambda fd: os.ftruncate(fd, 10), b"1" * 10 + bytes(5990))
+def pause(cluster: Any, *_: Any) -> None:
+    cluster.signal(0, signal.SIGSTOP), time.sleep(3), cluster.signal(0, signal.SIGCONT)
 
 
-def a_truncation_elsewhere(_, a, b, c):
-    return beside(a, b, lambda _: os.truncate(c, 10), b"1" * 10 + bytes(5990))
+def restart(cluster: Any, *_: Any) -> None:
+    subprocess.run(["larkfs", "restart", "--out-of-turn", cluster.mounts[0]], check=True, capture_output=True)
 
 
-def a_pause(cluster, a, b, c):
-    def pause(_):
-        cluster.signal(0, signal.SIGSTOP), time.sleep(4), cluster.signal(0, signal.SIGCONT)
-    return beside(a, b, pause, b"1" * 6000)
+def punch(fd: int) -> None:
+    libc.fallocate(fd, 3, ctypes.c_long(10), ctypes.c_long(5000))
 
 
-def a_mapping_here(_, a, b, c):
-    """Nothing drops a twin's pages yet, so this shows old bytes."""
-    fd = create(a)
-    os.write(fd, b"1" * PAGE)
-    map = Map(os.open(a, os.O_RDONLY), PAGE, mmap.PROT_READ)
-    map.load(0, 1), save(b, b"9")
-    return (byte := map.load(0, 1)) != b"9", f"after another machine's save of 9, the mapping has {byte}"
+PATCHED = ONES[:5000] + b"9" + ONES[5001:]
+BESIDE = [
+    beside("a_reader_here", lambda _, fd, here, there: whole(here), ONES),
+    beside("a_reader_elsewhere", lambda _, fd, here, there: whole(there), ONES),
+    beside("a_writer_here", lambda _, fd, here, there: save(here, b"9", 5000), PATCHED),
+    beside("a_writer_elsewhere", lambda _, fd, here, there: save(there, b"9", 5000), PATCHED),
+    beside("a_growth_here", lambda _, fd, here, there: save(here, b"9", 9000), ONES + bytes(3000) + b"9"),
+    beside("a_growth_elsewhere", lambda _, fd, here, there: save(there, b"9", 9000), ONES + bytes(3000) + b"9"),
+    beside("a_truncation_here", lambda _, fd, here, there: os.ftruncate(fd, 10), ONES[:10]),
+    beside("a_truncation_elsewhere", lambda _, fd, here, there: os.truncate(there, 10), ONES[:10]),
+    beside("a_hole", lambda _, fd, here, there: punch(fd), ONES[:10] + bytes(5000) + ONES[5010:]),
+    beside("a_pause", pause, ONES),
+    beside("a_restart", restart, ONES),
+]
 
 
-main([saves_in_small_calls, a_reader_here, a_reader_elsewhere, a_writer_here, a_writer_elsewhere, a_truncation_here,
-      a_truncation_elsewhere, a_pause, a_mapping_here])
+def a_crash(cluster: Any, a: str, b: str, c: str) -> Verdict:
+    """The handle with unsaved writes fails, and its file cannot be renamed. The one that had saved all goes on."""
+    saved = create(cluster, a + "saved")
+    os.fsync(saved)
+    unsaved = create(cluster, a)
+    os.pwrite(unsaved, b"1", 0), cluster.processes[0].kill(), cluster.processes[0].wait()
+    again = threading.Thread(target=cluster.start, args=[0])
+    again.start(), again.join()
+
+    def errno_of(call: Callable[[], Any]) -> Any:
+        (thread := in_background(call)).join()
+        return getattr(thread.result[0], "errno", 0)
+    failures = [errno_of(it) for it in (lambda: os.write(unsaved, b"2"), lambda: os.close(unsaved), lambda: os.rename(a, a + "new"))]
+    os.write(saved, b"2"), os.close(saved)
+    return compare((failures, [errno.EIO] * 3), (whole(b + "saved"), ONES + b"2"), (whole(a), whole(b)))
+
+
+def a_second_openers_mapping(cluster: Any, a: str, b: str, c: str) -> Verdict:
+    fd, second = create(cluster, a, os.O_WRONLY), os.open(a, os.O_RDWR)
+    map = Map(second, 3 * PAGE)
+    os.close(second)
+    found = [(map.load(0, 1), b"1")]
+    save(b, b"9"), save(b, b"8", 2 * PAGE), found.append((map.load(0, 1) + map.load(2 * PAGE, 1), b"98"))
+    os.write(fd, b"2"), os.close(fd), found.append((map.load(6000, 1), b"2"))
+    map.store(1, b"s"), save(b, b"7", 2), map.store(3, b"t"), map.unmap()
+    return compare(*found, (contents(c, 0, 5), b"9s7t1"))
+
+
+def its_own_mapping(cluster: Any, a: str, b: str, c: str) -> Verdict:
+    map = Map(fd := create(cluster, a), 6000)
+    map.store(0, b"a"), os.pwrite(fd, b"b", 1), os.close(fd)
+    found = contents(b, 0, 3)
+    map.store(2, b"c"), map.unmap()
+    return compare((found, b"ab1"), (contents(b, 0, 4), b"abc1"))
+
+
+def a_mapping_on_a_frozen_node(cluster: Any, a: str, b: str, c: str) -> Verdict:
+    map = Map(fd := create(cluster, a), 6000)
+    os.fsync(fd), map.load(0, 1), cluster.signal(0, signal.SIGSTOP), save(b, b"9")
+    looks = [in_background(lambda: map.load(0, 1)), in_background(lambda: os.pread(fd, 1, 0))]
+    time.sleep(0.3), cluster.signal(0, signal.SIGCONT), [it.join() for it in looks], map.unmap(), os.close(fd)
+    return compare(*((it.result, [b"9"]) for it in looks))
+
+
+def appends(cluster: Any, a: str, b: str, c: str) -> Verdict:
+    fd = create(cluster, a, os.O_WRONLY)
+    os.pwritev(fd, [b"a"], 0, os.RWF_APPEND), save(b, b"b", 0, os.O_APPEND), os.pwritev(fd, [b"c"], 0, os.RWF_APPEND)
+    fcntl.fcntl(fd, fcntl.F_SETFL, os.O_APPEND), os.fsync(fd)
+    # This kernel is not told of the growth before the append has taken its aim.
+    cluster.signal(0, signal.SIGSTOP), save(b, b"d", 0, os.O_APPEND)
+    late = in_background(lambda: os.write(fd, b"e"))
+    time.sleep(0.3), cluster.signal(0, signal.SIGCONT), late.join(), os.close(fd)
+    return compare((whole(c), ONES + b"abcde"))
+
+
+def the_time_of_the_last_write(cluster: Any, a: str, b: str, c: str) -> Verdict:
+    began, fd = time.time(), create(cluster, a)
+    written = time.time()
+    time.sleep(0.5), os.close(fd)
+    return compare((began <= os.stat(b).st_mtime <= written + 0.1, True))
+
+
+main([plain_saves, a_save_longer_than_the_buffer, *BESIDE, a_second_openers_mapping, its_own_mapping, a_mapping_on_a_frozen_node,
+      appends, the_time_of_the_last_write, a_crash])

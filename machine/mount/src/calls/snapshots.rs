@@ -38,6 +38,7 @@ impl Calls {
                 let opened = OpenReply {
                     fh: Fh(browser.open(id)?),
                     direct_io: false,
+                    backing: None,
                     keep_cache: false,
                     no_flush: true,
                 };

@@ -150,64 +150,87 @@ pub fn is_capable(origin: Origin, capability: CapabilitySet) -> bool {
         .map_or(origin.uid == 0, |it| it.effective.contains(capability) && it.namespace.is_none())
 }
 
-pub async fn system_call(host: Host, thread: u32) -> SystemCall {
+/// The number and the arguments of the call that a thread is in.
+async fn call_of(host: &Host, thread: u32) -> Result<(libc::c_long, [u64; 6]), SystemCall> {
     loop {
-        let Some(call) = read(thread, "syscall") else { return SystemCall::UNSEEN };
+        let call = read(thread, "syscall").ok_or(SystemCall::UNSEEN)?;
         // A worker of io_uring has no program counter, and shows whichever call its process was in when it was made.
         if call.ends_with(" 0x0\n") {
-            return SystemCall::Unknown { is_asynchronous: true };
+            return Err(SystemCall::Unknown { is_asynchronous: true });
         }
-        let argument = |index| u64::from_str_radix(call.split_whitespace().nth(index)?.get(2..)?, 16).ok();
-        match call.split_whitespace().next().unwrap_or_default().parse() {
+        let words = Vec::from_iter(call.split_whitespace());
+        let argument = |index: usize| u64::from_str_radix(words.get(index + 1)?.get(2..)?, 16).ok();
+        match words.first().and_then(|number| number.parse().ok()) {
             // A 32-bit program has other numbers, and its stack is in the lowest 4 GiB.
-            Ok(_)
-                if call
-                    .split_whitespace()
-                    .nth_back(1)
-                    .is_some_and(|stack| stack.len() <= "0xffffffff".len()) =>
-            {
-                return SystemCall::UNSEEN;
+            Some(_) if words.iter().nth_back(1).is_some_and(|stack| stack.len() <= "0xffffffff".len()) => {
+                return Err(SystemCall::UNSEEN);
             }
-            Ok(number) if RENAMES.contains(&number) => return SystemCall::Rename,
-            Ok(number) if CHOWNS.contains(&number) => return SystemCall::Chown,
-            Ok(number) if STATS.contains(&number) => return SystemCall::Stat,
-            Ok(libc::SYS_io_submit | libc::SYS_io_uring_enter) => {
-                return SystemCall::Unknown { is_asynchronous: true };
-            }
-            Ok(libc::SYS_fallocate) => {
-                let [start, len] = [3, 4].map(|index| argument(index).unwrap_or(0));
-                return SystemCall::Allocate { start, end: start.saturating_add(len) };
-            }
-            Ok(libc::SYS_madvise) if argument(3) == Some(libc::MADV_REMOVE as u64) => {
-                let [start, len] = [1, 2].map(|index| argument(index).unwrap_or(0));
-                return SystemCall::Allocate { start, end: start.saturating_add(len) };
-            }
-            Ok(number) if SET_ATTRS.contains(&number) => return SystemCall::SetAttr,
-            Ok(number) if LINKS.contains(&number) => return SystemCall::Link,
-            Ok(number) if MAKES.contains(&number) => return SystemCall::Make,
-            Ok(libc::SYS_getxattr | libc::SYS_lgetxattr | libc::SYS_fgetxattr | GETXATTRAT) => {
-                return SystemCall::GetXattr;
-            }
-            Ok(libc::SYS_lseek) => return SystemCall::Seek,
-            Ok(libc::SYS_ftruncate) => return SystemCall::Truncate,
-            Ok(
-                libc::SYS_write
-                | libc::SYS_pwrite64
-                | libc::SYS_splice
-                | libc::SYS_copy_file_range
-                | SENDFILE,
-            ) => return SystemCall::PLAIN_WRITE,
-            Ok(number @ (libc::SYS_writev | libc::SYS_pwritev | libc::SYS_pwritev2)) => {
-                let flags = argument(6).filter(|_| number == libc::SYS_pwritev2).unwrap_or(0) as i32;
-                return SystemCall::Write {
-                    parts: argument(3).unwrap_or(0) as u32,
-                    appends: append_flag(flags),
-                };
-            }
-            Ok(_) => return SystemCall::Other,
+            Some(number) => return Ok((number, std::array::from_fn(|index| argument(index).unwrap_or(0)))),
             // It is "running" until it has gone to sleep on its request.
-            Err(_) => host.sleep(FALLING_ASLEEP_TIME).await,
+            None => host.sleep(FALLING_ASLEEP_TIME).await,
         }
+    }
+}
+
+/// `None` if it is in no `open` whose flags can be seen.
+pub async fn flags_of_open(host: Host, thread: u32) -> Option<i32> {
+    match call_of(&host, thread).await.ok()? {
+        (libc::SYS_openat, arguments) => Some(arguments[2] as i32),
+        #[cfg(target_arch = "x86_64")]
+        (libc::SYS_open, arguments) => Some(arguments[1] as i32),
+        #[cfg(target_arch = "x86_64")]
+        (libc::SYS_creat, _) => Some(libc::O_TRUNC),
+        _ => None,
+    }
+}
+
+/// Whether the descriptor to which a thread is writing has `O_APPEND` now, if that can be seen.
+pub async fn has_o_append(host: &Host, thread: u32) -> Option<bool> {
+    let (
+        libc::SYS_write | libc::SYS_pwrite64 | libc::SYS_writev | libc::SYS_pwritev | libc::SYS_pwritev2,
+        [descriptor, ..],
+    ) = call_of(host, thread).await.ok()?
+    else {
+        return None;
+    };
+    let about = read(thread, &format!("fdinfo/{}", descriptor as i32))?;
+    let flags =
+        about.lines().find_map(|line| i32::from_str_radix(line.strip_prefix("flags:")?.trim(), 8).ok())?;
+    Some(flags & libc::O_APPEND != 0)
+}
+
+pub async fn system_call(host: Host, thread: u32) -> SystemCall {
+    let (number, arguments) = match call_of(&host, thread).await {
+        Ok(call) => call,
+        Err(unknown) => return unknown,
+    };
+    match number {
+        _ if RENAMES.contains(&number) => SystemCall::Rename,
+        _ if CHOWNS.contains(&number) => SystemCall::Chown,
+        _ if STATS.contains(&number) => SystemCall::Stat,
+        libc::SYS_io_submit | libc::SYS_io_uring_enter => SystemCall::Unknown { is_asynchronous: true },
+        libc::SYS_fallocate => {
+            let [start, len] = [arguments[2], arguments[3]];
+            SystemCall::Allocate { start, end: start.saturating_add(len) }
+        }
+        libc::SYS_madvise if arguments[2] == libc::MADV_REMOVE as u64 => {
+            let [start, len] = [arguments[0], arguments[1]];
+            SystemCall::Allocate { start, end: start.saturating_add(len) }
+        }
+        _ if SET_ATTRS.contains(&number) => SystemCall::SetAttr,
+        _ if LINKS.contains(&number) => SystemCall::Link,
+        _ if MAKES.contains(&number) => SystemCall::Make,
+        libc::SYS_getxattr | libc::SYS_lgetxattr | libc::SYS_fgetxattr | GETXATTRAT => SystemCall::GetXattr,
+        libc::SYS_lseek => SystemCall::Seek,
+        libc::SYS_ftruncate => SystemCall::Truncate,
+        libc::SYS_write | libc::SYS_pwrite64 | libc::SYS_splice | libc::SYS_copy_file_range | SENDFILE => {
+            SystemCall::PLAIN_WRITE
+        }
+        libc::SYS_writev | libc::SYS_pwritev | libc::SYS_pwritev2 => {
+            let flags = if number == libc::SYS_pwritev2 { arguments[5] as i32 } else { 0 };
+            SystemCall::Write { parts: arguments[2] as u32, appends: append_flag(flags) }
+        }
+        _ => SystemCall::Other,
     }
 }
 

@@ -57,7 +57,13 @@ struct State {
 }
 
 impl Errands {
-    pub(super) fn start(baton: Baton<()>, device: BorrowedFd, root: OwnedFd) -> io::Result<Errands> {
+    /// `hidden` is the device and the root of the hidden mount. Returns their numbers in the errands' table too.
+    pub(super) fn start(
+        baton: Baton<()>,
+        device: BorrowedFd,
+        root: OwnedFd,
+        hidden: Option<(BorrowedFd, BorrowedFd)>,
+    ) -> io::Result<(Errands, Option<[RawFd; 2]>)> {
         let (results, finished) = mpsc::channel::<Delivery>();
         let relay = move || finished.iter().for_each(|deliver| baton.post(|(), _| deliver()));
         thread::Builder::new().name("errand-results".into()).spawn(relay)?;
@@ -66,7 +72,12 @@ impl Errands {
         let (state, has_job, prober) = Default::default();
         let errands = Errands(Arc::new(Pool { state, has_job, results, device: device.as_raw_fd(), prober }));
         let (tell, has_left) = mpsc::channel();
-        let (kept, node) = ([device.as_raw_fd(), root.as_raw_fd()], rustix::process::getpid());
+        let clone = hidden.map(|(device, _)| clone_device(device)).transpose()?;
+        let hidden =
+            clone.as_ref().zip(hidden).map(|(device, (_, root))| [device.as_raw_fd(), root.as_raw_fd()]);
+        let visible = [device.as_raw_fd(), root.as_raw_fd()];
+        let [third, fourth] = hidden.unwrap_or(visible);
+        let (kept, node) = ([visible[0], visible[1], third, fourth], rustix::process::getpid());
         let (first, failure) = (errands.clone(), tell.clone());
         let work = move || {
             let first = first.clone();
@@ -94,7 +105,7 @@ impl Errands {
                 let _may_have_ended = kill_process(process, Signal::CONT);
             }
         })?;
-        Ok(errands)
+        Ok((errands, hidden))
     }
 
     /// `call` may use only the descriptor that it is given, which is the FUSE device, and those that errands have opened.
@@ -189,7 +200,7 @@ fn spawn(work: impl FnOnce() + Send + 'static) -> io::Result<()> {
 }
 
 #[expect(unsafe_code)]
-fn own_descriptor(kept: RawFd) -> BorrowedFd<'static> {
+pub(crate) fn own_descriptor(kept: RawFd) -> BorrowedFd<'static> {
     // SAFETY: it is the prober's socket or one that `leave_node` keeps, and no errand closes those.
     unsafe { BorrowedFd::borrow_raw(kept) }
 }
@@ -239,7 +250,7 @@ fn run_in_own_process(mut begin: &dyn Fn()) -> io::Result<()> {
 }
 
 /// Has this process killed when the node ends, and leaves it only the descriptors that are `kept`.
-fn leave_node(kept: [RawFd; 2], node: Pid) -> io::Result<()> {
+fn leave_node(kept: [RawFd; 4], node: Pid) -> io::Result<()> {
     rustix::process::set_parent_process_death_signal(Some(Signal::KILL))?;
     if rustix::process::getppid() != Some(node) {
         kill_process(rustix::process::getpid(), Signal::KILL)?;

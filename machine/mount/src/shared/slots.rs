@@ -249,7 +249,10 @@ impl Slot {
 
     /// Whether the keeper has answered it. It must still be carried out.
     pub fn is_answered(&self) -> bool {
-        self.answered.load(SeqCst) == self.head[offset_of!(InHeader, unique) / 8].load(SeqCst)
+        let [unique, nodeid] = [offset_of!(InHeader, unique), offset_of!(InHeader, nodeid)]
+            .map(|at| self.head[at / 8].load(SeqCst));
+        self.answered.load(SeqCst)
+            == InHeader { unique, nodeid, ..InHeader::default() }.of_either_mount().unique
     }
 
     pub fn set_answered(&self, unique: u64) {

@@ -2,13 +2,13 @@
 
 use std::rc::Rc;
 
-use larkfs_base::MIB;
+use larkfs_base::{MIB, Timestamp};
 use larkfs_meta::Revocation;
 
 use super::Writer;
 use crate::Handle;
 use crate::files::edit::Edit;
-use crate::files::{Activity, File, User};
+use crate::files::{Activity, File, OpenFile, User};
 
 impl Writer {
     /// Until the result is dropped the file keeps its token and mark, and a crash counts as having lost writes.
@@ -34,6 +34,22 @@ impl Writer {
         let room = self.dirty.bytes.try_take(edit.bytes());
         self.buffer_data(file, Some(handle), author, edit, room, revoke);
         file.buffer.borrow_mut().batches.back_mut().expect("it has the write").is_uncut = true;
+        if file.buffer.borrow().is_due_early(0) {
+            self.seal(file);
+        }
+    }
+
+    pub fn may_write_unseen(&self, handle: Handle) -> bool {
+        let holds_no_lock = |opened: Rc<OpenFile>| !self.session.holds_any_lock(opened.author());
+        self.writable(handle).is_ok_and(|file| self.check_space(&file).is_ok())
+            && self.may_buffer()
+            && self.files.opened(handle).is_ok_and(holds_no_lock)
+    }
+
+    pub fn date_unseen_writes(file: &File, time: Timestamp) {
+        if let Some(last) = file.buffer.borrow_mut().batches.back_mut().filter(|last| last.is_uncut) {
+            last.written_at = last.written_at.min(time);
+        }
     }
 
     pub fn cut(&self, file: &Rc<File>) {

@@ -13,6 +13,7 @@ use std::rc::Rc;
 use std::time::Duration;
 
 use futures::FutureExt;
+use futures::future::OptionFuture;
 use futures::future::{Either, Shared, join_all, select};
 use larkfs_base::Rope;
 use larkfs_fs::{Allocate, Attr, PinnedPages, WriteMode};
@@ -115,14 +116,16 @@ impl Vfs {
         range: Range<u64>,
         mode: AllocateMode,
     ) -> Result<()> {
-        if let Some(pages) = self.pages.of(vnode).filter(|_| self.twins.is_caching(vnode)) {
-            self.note_locked(vnode);
-            let _idle = pages.writing.pauses.idle();
-            self.retire_twin(vnode).await;
-        }
         let (pages, caller) = (self.pages.of(vnode).ok_or(Error::Unusable)?, self.kernel.caller(origin));
         let revoke = revocation(!keeps_set_ids(&caller));
         self.note_locked(vnode);
+        // The caller writes back and clears only the visible inode's pages, so the twin's are dropped before and after.
+        let twins_hole = (mode.zero && self.twins.has(vnode)).then(|| range.clone());
+        if self.twins.has(vnode) {
+            let _idle = pages.writing.pauses.idle();
+            self.retire_twin(vnode).await;
+            OptionFuture::from(twins_hole.clone().map(|it| self.sweep_with_stores(&pages, it))).await;
+        }
         let _held = pages.writing.strays.hold_safely();
         self.client.note_author(fh.handle(), origin.thread).await;
         let (_changing, handle) = (pages.begin_change(), self.handle_for_change(&pages, fh).await?);
@@ -148,10 +151,11 @@ impl Vfs {
         }
         // Its caller must find no page that has another machine's bytes.
         let _no_fill_begins = is_overtaken().then(|| pages.sweep(0..0));
-        if is_overtaken() {
+        if is_overtaken() || twins_hole.is_some() {
             self.sweep_with_stores(&pages, range.clone()).await;
         }
         pages.writing.strays.until_size_has_risen().await;
+        self.raise_twin(vnode, if how.grow { range.end } else { 0 }).await;
         self.note_growth(vnode, if how.grow { range.end } else { 0 });
         if let Some(hole) = ScopeGuard::into_inner(failed) {
             hole.is_answered.set(true);
