@@ -2,9 +2,10 @@
 
 Exits 1 if a byte, a size or a time is wrong, or if a plain save has not kept its twin.
 """
-import errno, subprocess
+import subprocess
 from typing import Any, Callable
 from kernel_cases import *
+from mounts import Program
 
 os.environ["LARKFS_EXPERIMENTAL_TWINS"] = "1"
 ONES, Verdict = b"1" * 6000, tuple[bool, str]
@@ -13,7 +14,7 @@ ONES, Verdict = b"1" * 6000, tuple[bool, str]
 def twins(cluster: Any) -> tuple[float, float]:
     """How many the first node has made, and how many of them it has retired."""
     meters = cluster.meters(0)
-    return meters.get("mount_twins", 0), meters.get("mount_twins_retired", 0)
+    return meters.get("mount_twins_total", 0), meters.get("mount_twins_retired_total", 0)
 
 
 def create(cluster: Any, path: str, access: int = os.O_RDWR) -> int:
@@ -113,19 +114,13 @@ BESIDE = [
 
 def a_crash(cluster: Any, a: str, b: str, c: str) -> Verdict:
     """The handle with unsaved writes fails, and its file cannot be renamed. The one that had saved all goes on."""
-    saved = create(cluster, a + "saved")
-    os.fsync(saved)
-    unsaved = create(cluster, a)
-    os.pwrite(unsaved, b"1", 0), cluster.processes[0].kill(), cluster.processes[0].wait()
-    again = threading.Thread(target=cluster.start, args=[0])
-    again.start(), again.join()
-
-    def errno_of(call: Callable[[], Any]) -> Any:
-        (thread := in_background(call)).join()
-        return getattr(thread.result[0], "errno", 0)
-    failures = [errno_of(it) for it in (lambda: os.write(unsaved, b"2"), lambda: os.close(unsaved), lambda: os.rename(a, a + "new"))]
-    os.write(saved, b"2"), os.close(saved)
-    return compare((failures, [errno.EIO] * 3), (whole(b + "saved"), ONES + b"2"), (whole(a), whole(b)))
+    program = Program()
+    program(f"saved, unsaved = (os.open({a!r} + end, os.O_RDWR | os.O_CREAT) for end in ('saved', ''))")
+    program(f"os.write(saved, {ONES!r}), os.fsync(saved), os.write(unsaved, {ONES!r})")
+    cluster.processes[0].kill(), cluster.processes[0].wait(), cluster.start(0)
+    calls = "os.write(unsaved, b'2')", "os.close(unsaved)", f"os.rename({a!r}, {a!r} + 'new')", "os.write(saved, b'2')", "os.close(saved)"
+    outcomes = list(map(program, calls))
+    return compare((outcomes, ["EIO", "EIO", "EIO", 1, None]), (whole(b + "saved"), ONES + b"2"), (whole(a), whole(b)))
 
 
 def a_second_openers_mapping(cluster: Any, a: str, b: str, c: str) -> Verdict:
