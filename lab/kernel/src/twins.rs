@@ -197,6 +197,10 @@ impl TwinMount for HiddenMount {
         self.run(async |_| Some(1))
     }
 
+    fn former_errands_ended(&self) -> Finished {
+        ready(()).boxed_local()
+    }
+
     fn adopt(&self, _: Vnode, _: u32) {}
 
     /// [`Linux::squeeze_twins`] stands for it.

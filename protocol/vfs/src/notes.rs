@@ -94,10 +94,11 @@ pub enum Note {
         backing: u32,
         owner: Option<Fh>,
     },
-    /// The handle is passed through, and has opened the twin unless it has an `opener`.
+    /// The handle is passed through, and this thread has opened the twin or is about to.
     Passed {
         fh: Fh,
-        opener: Option<u32>,
+        opener: u32,
+        has_opened: bool,
     },
 }
 

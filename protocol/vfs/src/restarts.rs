@@ -54,7 +54,7 @@ impl Vfs {
                     refreshers.push((vnode, size, thread, process, noted))
                 }
                 Note::Twin { vnode, backing, owner } => twins.push((owner, vnode, backing, noted)),
-                Note::Passed { fh, opener } => passed.push((fh, opener, noted)),
+                Note::Passed { fh, opener, has_opened } => passed.push((fh, opener, has_opened, noted)),
                 Note::FormerEnds(vnode, least, most) => former_ends.push((vnode, least..=most, noted)),
                 Note::RefusedRegion(region, thread) => self.refused_regions.add(region, thread, Some(noted)),
                 Note::LookedUp { thread, turn, place, given, names_version } => {
@@ -100,7 +100,9 @@ impl Vfs {
             let Some(pages) = self.pages.of(vnode) else { continue };
             threads.into_iter().for_each(|thread| pages.padding.note_reader(thread));
         }
-        passed.into_iter().for_each(|(fh, opener, noted)| self.inherit_passed(fh, opener, noted));
+        passed
+            .into_iter()
+            .for_each(|(fh, opener, has_opened, noted)| self.inherit_passed(fh, opener, has_opened, noted));
         // A process that dies just as it retires one leaves two notes.
         twins.sort_by_key(|&(owner, vnode, ..)| (vnode, owner));
         twins.dedup_by_key(|&mut (_, vnode, ..)| vnode);

@@ -421,7 +421,7 @@ impl Vfs {
         self.note_close(&pages, fh);
         pages.writing.closes.note(fh, origin.thread);
         pages.writing.contest.end();
-        self.rest_twin(vnode).await;
+        self.rest_twin_for_close(vnode).await;
         self.hear_witnesses(&pages).await;
         let owner = LockOwner { family: LockFamily::Fcntl, id: lock_owner };
         let handle = self.handle_after_stores(vnode, fh).await;

@@ -199,15 +199,25 @@ fn a_save_past_an_absent_machines_end_loses_it_nothing() {
     })
 }
 
-/// The whole page counts as written, so it is refused with an error. See journal/twins.md.
 #[test]
-#[should_panic = "the writes were dropped"]
-fn nor_does_one_of_saved_bytes_in_a_dirty_page() {
+fn nor_does_one_of_saved_bytes_in_the_last_page() {
+    save_beside_a_later_write(100)
+}
+
+/// The whole page counts as written.
+#[test]
+#[larkfs_bugs::open(N381, "the writes were dropped")]
+fn nor_does_one_of_saved_bytes_in_a_page_that_is_written_again() {
+    save_beside_a_later_write(PAGE)
+}
+
+/// The absent machine has saved so many bytes, and then written from the hundredth on.
+fn save_beside_a_later_write(saved_bytes: usize) {
     at_each_step(|scene @ &Scene { here, path, .. }| {
         here.linux.allow_twins();
         let file = scene.finish(start_as(here, 0, async move |it| {
             let file = create(&it, path).await;
-            file.write(0, vec![1; 100]).await.and(file.fsync().await).unwrap();
+            file.write(0, vec![1; saved_bytes]).await.and(file.fsync().await).unwrap();
             file.write(100, vec![2; 100]).await.map(|()| file).unwrap()
         }));
         through_an_absence(|scene| save_a_byte(scene, 0))(scene, scene.program.stop_after(0));
@@ -255,9 +265,14 @@ fn what_is_committed_is_a_prefix_of_the_calls() {
     check_prefixes(700, 1)
 }
 
-/// A cut with more pieces than one commit may have is split. See journal/twins.md.
 #[test]
-#[should_panic = "these seeds failed"]
 fn so_it_is_if_they_are_scattered() {
     check_prefixes(700, 2)
+}
+
+/// A cut with more pieces than one commit may have is split.
+#[test]
+#[larkfs_bugs::open(N382, "these seeds failed")]
+fn so_it_is_if_thousands_are_scattered_at_once() {
+    check_prefixes(5000, 2)
 }

@@ -16,8 +16,9 @@ use crate::types::{AccessMode, Origin};
 use crate::vfs::Vfs;
 
 struct Passed {
-    /// Until it has opened the twin.
-    opener: Option<u32>,
+    opener: u32,
+    /// Whether that thread has opened the twin too.
+    has_opened: bool,
     _noted: Option<Noted>,
 }
 
@@ -37,7 +38,11 @@ impl Passing {
 
 impl Vfs {
     /// An errand's file can outlast the twin to which it is passed through.
-    pub(crate) async fn await_end_of_passing(&self, vnode: Vnode) {
+    pub(crate) async fn await_end_of_passing(&self, origin: Origin, vnode: Vnode) {
+        // Theirs are not counted. They may be waiting for this process's errands.
+        if let Some(mount) = self.kernel.twin_mount().filter(|_| origin.errand.is_none()) {
+            mount.former_errands_ended().await;
+        }
         let Passing { errands_files, released, .. } = &self.twins.passing;
         released
             .wait_until(|| self.twins.has(vnode) || errands_files.borrow().get(&vnode).is_none_or(|it| !it.1))
@@ -48,7 +53,7 @@ impl Vfs {
     pub(crate) fn pass(&self, origin: Origin, vnode: Vnode, fh: Fh) -> Option<u32> {
         let backing = self.twins.of(vnode).map(|twin| twin.backing);
         if fh != Fh::OF_ERRANDS {
-            backing.inspect(|_| self.note_passed(fh, Some(origin.thread)));
+            backing.inspect(|_| self.note_passed(fh, origin.thread, false));
         } else if self.kernel.twin_mount().is_some() {
             let mut files = self.twins.passing.errands_files.borrow_mut();
             let (count, is_passed) = files.entry(vnode).or_default();
@@ -57,16 +62,16 @@ impl Vfs {
         backing
     }
 
-    fn note_passed(&self, fh: Fh, opener: Option<u32>) {
-        let _noted = self.lapses.notes.write(&Note::Passed { fh, opener });
-        self.twins.passing.handles.borrow_mut().insert(fh, Passed { opener, _noted });
+    fn note_passed(&self, fh: Fh, opener: u32, has_opened: bool) {
+        let _noted = self.lapses.notes.write(&Note::Passed { fh, opener, has_opened });
+        self.twins.passing.handles.borrow_mut().insert(fh, Passed { opener, has_opened, _noted });
     }
 
     /// A process that dies just as it replaces the note leaves both.
-    pub(crate) fn inherit_passed(&self, fh: Fh, opener: Option<u32>, noted: Noted) {
+    pub(crate) fn inherit_passed(&self, fh: Fh, opener: u32, has_opened: bool, noted: Noted) {
         let mut handles = self.twins.passing.handles.borrow_mut();
-        if self.handles.vnode(fh).is_some() && handles.get(&fh).is_none_or(|other| other.opener.is_some()) {
-            handles.insert(fh, Passed { opener, _noted: Some(noted) });
+        if self.handles.vnode(fh).is_some() && handles.get(&fh).is_none_or(|other| !other.has_opened) {
+            handles.insert(fh, Passed { opener, has_opened, _noted: Some(noted) });
         }
     }
 
@@ -80,12 +85,15 @@ impl Vfs {
             return Ok(Fh::OF_ERRANDS);
         }
         let is_awaited = |&(&fh, passed): &(&Fh, &Passed)| {
-            passed.opener == Some(origin.thread)
+            passed.opener == origin.thread
                 && self.handles.vnode(fh) == Some(vnode)
                 && self.handles.flags(fh).is_some_and(|flags| flags.access == access)
         };
-        let fh = *self.twins.passing.handles.borrow().iter().find(is_awaited).ok_or(Error::Unusable)?.0;
-        self.note_passed(fh, None);
+        // An earlier process may have ended before its answer was sent.
+        let latest = |(&fh, passed): (&Fh, &Passed)| (!passed.has_opened, fh);
+        let found = self.twins.passing.handles.borrow().iter().filter(is_awaited).map(latest).max();
+        let (_, fh) = found.ok_or(Error::Unusable)?;
+        self.note_passed(fh, origin.thread, true);
         Ok(fh)
     }
 
@@ -96,7 +104,7 @@ impl Vfs {
             let left = errands_files.borrow_mut().remove(&vnode).filter(|&(count, _)| count > 1);
             errands_files.borrow_mut().extend(left.map(|(count, is_passed)| (vnode, (count - 1, is_passed))));
             released.notify();
-        } else if handles.borrow().get(&fh).is_none_or(|passed| passed.opener.is_some()) {
+        } else if handles.borrow().get(&fh).is_none_or(|passed| !passed.has_opened) {
             self.release(fh)
         }
     }
