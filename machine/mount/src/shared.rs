@@ -63,8 +63,10 @@ pub(crate) struct Shared {
     /// Nonzero if an operator has asked for a new keeper, until that has started.
     pub wants_new_keeper: AtomicU32,
     pub hurried: Hurried,
+    /// The process that sends the node's notices to the [hidden mount](crate::twins), or zero.
+    pub twins_notices: AtomicU64,
     /// For fields that a later release can add without a new [`Layout`].
-    spare: [AtomicU64; 31],
+    spare: [AtomicU64; 30],
     pub slots: Slots,
     pub notes: NoteTable,
 }

@@ -6,7 +6,7 @@
 //! node's threads passes their results on.
 
 use std::collections::BTreeMap;
-use std::os::fd::{AsRawFd, BorrowedFd, IntoRawFd, OwnedFd, RawFd};
+use std::os::fd::{AsFd, AsRawFd, BorrowedFd, IntoRawFd, OwnedFd, RawFd};
 use std::sync::atomic::{AtomicU32, Ordering};
 use std::sync::{Arc, Condvar, Mutex, MutexGuard, OnceLock, PoisonError, mpsc};
 use std::time::Duration;
@@ -57,13 +57,13 @@ struct State {
 }
 
 impl Errands {
-    /// `hidden` is the device and the root of the hidden mount. Returns their numbers in the errands' table too.
-    pub(super) fn start(
+    /// The descriptor `also` keeps its number in their table.
+    pub(crate) fn start(
         baton: Baton<()>,
         device: BorrowedFd,
         root: OwnedFd,
-        hidden: Option<(BorrowedFd, BorrowedFd)>,
-    ) -> io::Result<(Errands, Option<[RawFd; 2]>)> {
+        also: Option<BorrowedFd>,
+    ) -> io::Result<Errands> {
         let (results, finished) = mpsc::channel::<Delivery>();
         let relay = move || finished.iter().for_each(|deliver| baton.post(|(), _| deliver()));
         thread::Builder::new().name("errand-results".into()).spawn(relay)?;
@@ -72,12 +72,10 @@ impl Errands {
         let (state, has_job, prober) = Default::default();
         let errands = Errands(Arc::new(Pool { state, has_job, results, device: device.as_raw_fd(), prober }));
         let (tell, has_left) = mpsc::channel();
-        let clone = hidden.map(|(device, _)| clone_device(device)).transpose()?;
-        let hidden =
-            clone.as_ref().zip(hidden).map(|(device, (_, root))| [device.as_raw_fd(), root.as_raw_fd()]);
-        let visible = [device.as_raw_fd(), root.as_raw_fd()];
-        let [third, fourth] = hidden.unwrap_or(visible);
-        let (kept, node) = ([visible[0], visible[1], third, fourth], rustix::process::getpid());
+        let (kept, node) = (
+            [device.as_fd(), root.as_fd(), also.unwrap_or(root.as_fd())].map(|it| it.as_raw_fd()),
+            rustix::process::getpid(),
+        );
         let (first, failure) = (errands.clone(), tell.clone());
         let work = move || {
             let first = first.clone();
@@ -105,7 +103,7 @@ impl Errands {
                 let _may_have_ended = kill_process(process, Signal::CONT);
             }
         })?;
-        Ok((errands, hidden))
+        Ok(errands)
     }
 
     /// `call` may use only the descriptor that it is given, which is the FUSE device, and those that errands have opened.
@@ -200,7 +198,7 @@ fn spawn(work: impl FnOnce() + Send + 'static) -> io::Result<()> {
 }
 
 #[expect(unsafe_code)]
-pub(crate) fn own_descriptor(kept: RawFd) -> BorrowedFd<'static> {
+fn own_descriptor(kept: RawFd) -> BorrowedFd<'static> {
     // SAFETY: it is the prober's socket or one that `leave_node` keeps, and no errand closes those.
     unsafe { BorrowedFd::borrow_raw(kept) }
 }
@@ -250,7 +248,7 @@ fn run_in_own_process(mut begin: &dyn Fn()) -> io::Result<()> {
 }
 
 /// Has this process killed when the node ends, and leaves it only the descriptors that are `kept`.
-fn leave_node(kept: [RawFd; 4], node: Pid) -> io::Result<()> {
+fn leave_node(kept: [RawFd; 3], node: Pid) -> io::Result<()> {
     rustix::process::set_parent_process_death_signal(Some(Signal::KILL))?;
     if rustix::process::getppid() != Some(node) {
         kill_process(rustix::process::getpid(), Signal::KILL)?;
