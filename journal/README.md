@@ -144,7 +144,7 @@ Its code has been deleted. These entries still say much about Linux.
 - [holes-and-padding.md](holes-and-padding.md): A call goes on working on the pages after its answer. New holes stay hidden until then.
 - [expiring-waits.md](expiring-waits.md): Each wait of the new mount that can run out, and what follows if it does.
 - [resizers-that-outlast-a-node.md](resizers-that-outlast-a-node.md): A stalled thread cleared a page after a restart. What a node waits for is now noted for its next process.
-- [twins.md](twins.md): Small writes without a request: the rules, and what is left before they can be turned on.
+- [twins.md](twins.md): Small writes without a request: the designs, their gains, and what keeps them off.
 - [inode-lock.md](inode-lock.md): Who waits for a file's inode lock, and four rules that end the circles which timers used to break.
 - [sigbus.md](sigbus.md): No program learns of a size before its kernel has it, and a truncation gives way to calls that are under way.
 - [names-and-marks.md](names-and-marks.md): Moves that wait for each other, listings that outlive their node, and a mark only while a file has pages.

@@ -1,68 +1,79 @@
 # Twins: small writes without a request
 
-**State: unfinished, and off.** The rules hold in the model of Linux, and a real mount has twins with `LARKFS_EXPERIMENTAL_TWINS=1`. That switch breaks promises: see [What is left](#what-is-left).
+**State: built, and off.** `LARKFS_EXPERIMENTAL_TWINS=1` turns them on when a mount is made. [What keeps them off](#what-keeps-them-off) is at the end.
 
 ## The problem
-Real programs save in calls of 4 to 13 KB, and each is a round trip ([write-behind.md](write-behind.md)). A prototype on `0b44131a` passed new files through to a *twin* on a hidden mount with the write-back cache.
-It took a call of 4 KiB from 48 µs to 4.5, and halved the p99 of saves. But it gave a wrong size beside another writer, zeroes in a mapping, and old bytes on a frozen node, since it kept the twin coherent for every kind of use.
+Real programs save in calls of 4 to 13 KB, and each is a round trip of about 50 µs ([write-behind.md](write-behind.md)). So 50 MB took 640 ms where the wire needs 50, and those saves were the slowest 1% of the peak.
+Only the kernel's write-back cache takes a write without a request. It is a setting of a whole mount, and with it the kernel ignores every size that it is told. So a new file is passed through to a *twin* on a second, hidden mount that has it.
 
 ## What Linux allows
 From `fs/fuse` of 6.12.
 
 | Fact | Where | So |
 |---|---|---|
-| While one open file of an inode is passed through, all must be, to the same file. | `fuse_file_io_open` | A second opener cannot be given the ordinary path. |
-| `FOPEN_DIRECT_IO` overrides that for reads, writes and `splice`, but not for `mmap`. | `fuse_file_read_iter`, `fuse_file_mmap` | Only a mapping must use the twin's pages. |
+| While one open file of an inode is passed through, all must be, to the same file. | `fuse_file_io_open` | A second opener cannot be given the ordinary path. Nor can an errand. |
+| `FOPEN_DIRECT_IO` overrides that for reads, writes and `splice`, but not for `mmap`. | `fuse_file_mmap` | Some mapping can always reach the twin's pages. |
+| A mapping keeps only the twin's file open. | `backing_file_mmap` | A handle must end with the twin's `RELEASE`, not the visible one. |
 | A write that is passed through has the visible inode's lock, and raises its size. | `fuse_passthrough_write_iter` | That lock says when no write is under way. |
-| With the write-back cache, a write first asks for expired attributes, before the twin's lock. | `fuse_cache_write_iter` | They are a gate for writes, and a waiting writer holds up no `fsync` of the twin. |
+| With the write-back cache, a write first asks for expired attributes, before the twin's lock. | `fuse_cache_write_iter` | They are a gate for writes. |
 | A write to a setuid file goes through, if whoever registered the file lacks `CAP_FSETID`. | The same | A handle can leave the cache, although it cannot leave the twin. |
+| Only the answer to a truncation lowers such an inode's size. | `fuse_get_cache_mask` | That takes an errand, and the twin's lock. |
+| The twin's file keeps the flags that it was opened with. | `backing_file_open` | `O_APPEND` from `fcntl` must be read from `/proc`. |
 
-## The scope
-| Option | Verdict |
-|---|---|
-| Any handle that creates or empties, as in the prototype | An `O_RDWR` handle reads and maps the twin, whose size no answer can change. Every cure for sizes and pages would be needed twice. |
-| **A write-only handle of a new file, until its first `close` or until anybody else touches the file** | Chosen. It cannot read, so the twin is only a buffer. It leaves out programs that save through `O_RDWR`, as `mkstemp` does. |
-| Give a second opener another vnode | It would get the ordinary path. But the writer's name would show as deleted, and `inotify` on the file would miss its writes. |
-| Have a second opener wait for the `close` | A program that opens its own file would hang. |
+## The designs
+Times are medians of five saves of 50 MB on twelve nodes, all on four cores of a busy host, in ms. Without twins they were 119 to 132, 339 to 364, 575 to 635, and 570 to 592.
+
+| Design | 1 MiB | 8 KiB | 4 KiB, `O_RDWR` | 4 to 13 KB, `O_RDWR` and `O_TRUNC` | Verdict |
+|---|---|---|---|---|---|
+| A prototype: any handle that creates or empties, kept coherent in the cache for good | | | | | As fast as the last. It gave a wrong size beside another writer, zeroes in a mapping, and old bytes on a frozen node. |
+| Only a new file's write-only handle, until its first `close`. The twin is a mere buffer. | 146, 143 | 121, 123 | 573, 693 | 614, 703 | It leaves the slowest saves, and so the p99, as they were. And it is not simpler: a second opener's mapping needs all that `O_RDWR` needs. `> file` in a shell closes a copy of the descriptor first, and so lost its twin. |
+| The same, and a second opener gets another vnode | | | | | Not built. An open through `/proc/self/fd` or `/dev/stdout` finds the old inode all the same. |
+| Give a retired twin a huge size, and refuse fills past the true end | | | | | Not built. No size would need copying, but an append would aim at the huge one, and `make` sets `O_APPEND` on its output. |
+| **The twin has all of the vnode's pages. Once retired, its requests are served as the visible inode's.** | 128 | 137 | 143 | 114 | Chosen. The rules for fills, stores, sweeps and cached writes apply unchanged, and only the size needs rules of its own. |
+
+For the keeper we weighed a second set of slots and a second sweep. Instead **the two devices are read as one.** A twin's node id has an alias that no vnode has, and the kernel itself writes that into the slot.
+So the spool, the spoiling of fills, the anchors and a restart all work for twins with about forty lines. The hidden device is read first, so that no later request overtakes its own.
+
+## The gain
+A quiet host of 32 cores, alternately, three runs each, every byte checked. It is the twin alone: `f64ff356` against the same with twins on.
+
+| ms | The wire | Without | With | Target |
+|---|---|---|---|---|
+| The peak with no death (`bench-saves calm`, 10 s): p99 | 50 | 217, 176, 172 | **89, 91, 93** | 90 |
+| Its p50 | | 128, 114, 108 | 76, 76, 76 | |
+| Its pack p99 | | 2,603, 2,696, 2,763 | 2,837, 2,893, 2,766 | |
+| Its MB/s, read and saved | | 1,440+232, 1,454+260, 1,450+276 | 1,359+388, 1,342+387, 1,372+386 | |
+| Its processor seconds a GB | | 10.6, 10.3, 10.3 | 9.1, 9.1, 9.1 | |
+| 50 MB alone (`lone`), in calls of 4 KiB | 50 | 658, 646, 640 | **80, 81, 91** | 80 |
+| 8 KiB | | 442, 400, 412 | 76, 80, 83 | |
+| 4 to 13 KB over the old file, patched | | 771, 641, 640 | 78, 77, 81 | |
+| 1 MiB | | 82, 75, 84 | 80, 80, 76 | |
+
+The size of a call no longer matters. The artists save again as soon as they can, so faster saves take some of the links from the packs.
 
 ## The rules
-They are in `vfs/twins.rs`. Each was taken out by itself, and the last column has how many of the twelve tests in `lab/kernel/tests/kernel/twins.rs` then failed.
+`vfs/twins.rs` has them. These ended the losses that the first build had.
 
-| Rule | Failures without it |
+| Loss | Rule |
 |---|---|
-| A commit ends only at a *cut*, which is the twin's `FSYNC`. Cuts come each second, and before every look or save. | 1 |
-| A recall, another open, a truncation, a hole, a setuid mode, a lack of room and a `close` each *retire* the twin for good. The gate is shut, and the write that has passed it is waited for. | 5, without that wait |
-| After the last cut the twin is made setuid, and each write is a direct one. | 6 |
-| The end of a lease retires it too. Its pages count as old ones, so the file's writes stay stranded at their version until the last has come. | 1 |
-| Until it is retired, the visible file is given no answer that the kernel could keep, since only the kernel knows its size. | 3 |
-
-While the gate may be open, the client keeps the token and the mark, and notes unsaved writes for a crash. No test covers the crash.
+| A restart failed the writer. | The hidden mount belongs to the connection. Twins and their handles have notes. A stop retires all twins first, and a successor retires those that it inherits. |
+| A second opener's mapping showed old bytes, and its stores counted as whole pages. | Any other open retires the twin. Whatever drops, evicts or looks at a vnode's pages does so in the twin. Write-backs outside a spell are stores. |
+| `RWF_APPEND` aimed at the twin's own size. | A retired twin's size is changed before the visible one, so the rules for appends hold for both. |
+| A write that went through had the node's rights, and a cached one the time of its write-back. | The first goes by the handle's opener. The second bears the twin's own `mtime`, plus one tick. |
+| A file's last page counted as written again each time that it grew. | Its start is left out if it is as it was last sent. |
+| Scattered writes were committed out of order. | A spell ends after 256 pieces. That is no bound: see below. |
+| A journal's unseen writes could fall behind its locked database. | Nobody who holds a lock passes a gate, and a new lock has every twin rest. |
+| A file longer than the buffer fell to the slow path. | Its writer waits for room at the gate instead. |
 
 ## What failed
-- **Setting the setuid bit in the gate's answer.** Shutting the gate voids that very answer, and the write would then go into a cache that nobody empties. Found by reading. An errand's `fchmod` sets it now.
+- **Setting the setuid bit in the gate's answer.** Shutting the gate voids that very answer, and the write would then go into a cache that nobody empties. An errand's `fchmod` sets it.
 - **The model chose between cache and request under the twin's lock,** so the wait for a write that has passed the gate seemed needless. Linux chooses before it.
-- **A cut at `close`, and no more.** The commit could not give the token back, and the next reader had to recall it.
-- **A gate that stayed open until the deadline.** A quota was enforced late. It is now open for 100 ms.
-- **Cuts are not always atomic.** The first test of prefixes failed in five seeds of eight, with pages sent one by one. See the third row below.
+- **A cut at `close`, and no more.** The commit could not give the token back. **Retiring at `close`** did, but cost every shell's redirection its twin. Hence the rest, after which the gate can open again.
+- **A gate that stayed open until the deadline.** A quota was enforced late. It is open for 100 ms.
+- **A rest at `close` came before the unlock.** A killed program's `close` is answered at once, its successor can get the same number as a lock's owner, and the late unlock then took the successor's lock (`dead_process_unlocks.py`, one try of five). A lock now waits for such a `close`.
+- **Retiring twins during a stop** hung it. A rest waits for the inode's lock by an errand's `chown`, and a stopping node leaves every change to its successor.
+- **An errand's open waited for the last errand's file to leave passthrough.** That was behind a lock that only the successor could free, and the stop hung once in about twenty. Such an open now fails.
+- **The errands had both the hidden device and the twins open.** With the node and the keeper dead, their exit waited for a twin's times to be sent, on a connection that only they kept alive. The device is now with a second process.
 
-With twins on for all 156 tests of the model, only the two that found the third and the fourth of these failed.
-
-## On a real mount
-It compiles, and has **never been run**. `lab/bugs/scripts/kernel/twins.py` is written for that, and with `plain` gives the times without twins.
-
-## What is left
-In the order in which it should be done. Each of the first seven breaks a promise.
-
-| What | Harm today | Plan |
-|---|---|---|
-| The keeper lacks the hidden device. | A restart fails the writer. A gate that was taken in late outlasts a lapse, and the keeper's own opens of such a file fail. | Hand it the device and the backings' numbers. It need serve nothing: it shuts the gates, and requests wait in the kernel. `FUSE_NOTIFY_RESEND` gives the next node those that were read. A clean stop retires all twins first. |
-| A second opener can map the file. | It sees old bytes (`a_mapping_here`), and its stores are taken for whole pages. The model does not have this. | Make a retired twin the inode whose pages `Kernel` drops and fills. Its size can be raised by a notice, and a fill past the true end refused. |
-| A cut can have more pieces than one commit, or more bytes than the buffer. | The first is committed out of order (`so_it_is_if_they_are_scattered`). One huge call overdraws memory without bound. | Join pieces by writing the gaps again, under the token. For the huge call, shut the gate and cut without the lock. Or let a manager stage a commit. |
-| A whole page counts as written. | After an absence, another machine's save of other bytes in it has the writes dropped with `EIO` (`nor_does_one_of_saved_bytes_in_a_dirty_page`). | Send only what differs from the page before. That is exact here, unlike for stores: the gate puts each write before that save, so a write of equal bytes may lose. |
-| A second opener's reads are direct. | They pin their buffer, which widens the limit L13. | Once the second row is done, let them use the twin's pages, for which its size must be true. |
-| Appends by `fcntl` or `RWF_APPEND` aim at the twin's size. | After another machine's write, one with `RWF_APPEND` can land in the wrong place. | Have `appends` go by the twin's size. |
-| A write that goes through bears the node's rights, and one that is cached the time of its write-back. | Users' shares and setuid bits are handled wrongly, and `mtime` is up to a second late. | Go by the handle's opener, and by the twin's own `mtime`. |
-| `O_TRUNC` and `O_RDWR` get no twin. | Only speed. | Emptying needs a look at the opener's call. `O_RDWR` needs all of the second and fifth rows. |
-| The twin is made after the manager has answered, and one thread polls each for growth. | Small files pay for that. Not measured. | Keep a few ready. |
-
-It may be turned on only when the checkers, the differential test and the stress pass with it on new seeds. The model's stress has no twin in it yet but for its set-up, and that model knows no death of a node beside one.
+## What keeps them off
+LEFT

@@ -37,16 +37,18 @@ impl Passing {
 }
 
 impl Vfs {
-    /// An errand's file can outlast the twin to which it is passed through.
-    pub(crate) async fn await_end_of_passing(&self, origin: Origin, vnode: Vnode) {
-        // Theirs are not counted. They may be waiting for this process's errands.
-        if let Some(mount) = self.kernel.twin_mount().filter(|_| origin.errand.is_none()) {
+    /// An errand's file can outlast the twin to which it is passed through. Linux refuses every other open meanwhile.
+    pub(crate) fn is_still_passed(&self, vnode: Vnode) -> bool {
+        let files = self.twins.passing.errands_files.borrow();
+        !self.twins.has(vnode) && files.get(&vnode).is_some_and(|&(_, is_passed)| is_passed)
+    }
+
+    /// For a program's open. The files of an earlier process's errands are not counted, so all of those are waited for.
+    pub(crate) async fn await_end_of_passing(&self, vnode: Vnode) {
+        if let Some(mount) = self.kernel.twin_mount() {
             mount.former_errands_ended().await;
+            self.twins.passing.released.wait_until(|| !self.is_still_passed(vnode)).await
         }
-        let Passing { errands_files, released, .. } = &self.twins.passing;
-        released
-            .wait_until(|| self.twins.has(vnode) || errands_files.borrow().get(&vnode).is_none_or(|it| !it.1))
-            .await
     }
 
     /// For an open that is about to be answered. Returns the twin's number, if it must be passed through.
