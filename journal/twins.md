@@ -76,4 +76,17 @@ The size of a call no longer matters. The artists save again as soon as they can
 - **The errands had both the hidden device and the twins open.** With the node and the keeper dead, their exit waited for a twin's times to be sent, on a connection that only they kept alive. The device is now with a second process.
 
 ## What keeps them off
-LEFT
+Both exceptions come from the same fact: the kernel hands over whole pages, and says neither which bytes were written nor when.
+
+| Id | What happens | The cure, not built |
+|---|---|---|
+| N381 | An absent machine's dirty page counts as written whole. So another machine's save of other bytes in it has the writes dropped, with `EIO`. | Ask the manager which ranges were saved, and leave those out where the page equals its earlier bytes. These are zeroes for a new page. For a saved one, evict the twin's pages at each rest, and keep a copy of each fill. Letting the later save win without a comparison is simpler and keeps the order, but would no longer report a real overlap. |
+| N382 | A cut of over 2,048 pieces is committed in steps, and a crash or an absence can fall between them. | Gather the pages each time that the gate is opened again, and open it for 20 ms. Each piece takes a call, so a cut then has a few thousand. Let a manager take such a commit whole at level 8. Filling the gaps instead has no bound in a sparse file. |
+
+These are smaller, and known from the code alone.
+- A write that needs a dropped page just as the lease ends gives `EINTR`.
+- One huge `write` overdraws the buffer by its whole length, since no cut can come within it.
+- An append by `fcntl` or `RWF_APPEND` during a spell is a write in place, as far as an absence is concerned.
+- Lowering a retired twin's size needs its lock, which the rules for cuts do not reckon with. The model has no such lock: there the visible inode's pages stand for a retired twin's, and only write-only handles get one.
+- The limit on dirty pages, by which the keeper can hide every anchor, does not cover the hidden mount.
+- Before Linux 6.16 a write-back counts as done before it is answered, so those kernels get no twins.

@@ -131,6 +131,15 @@ def a_crash(cluster: Any, a: str, b: str, c: str) -> Verdict:
     return compare(lost, (outcomes[3:], [1, None]), (whole(b + "saved"), ONES + b"2"))
 
 
+def the_death_of_node_and_keeper(cluster: Any, a: str, b: str, c: str) -> Verdict:
+    """Nothing may keep the hidden mount alive, or the writer could never end."""
+    program = Program()
+    program(f"os.write(os.open({c!r}, os.O_RDWR | os.O_CREAT), {ONES!r})")
+    node, keeper = cluster.processes[2], int((cluster.disk(2) / "data/keeper").read_text().split()[0])
+    node.send_signal(signal.SIGSTOP), os.kill(keeper, signal.SIGKILL), node.kill(), program.process.kill()
+    return compare((cluster.wait(lambda: program.process.poll() is not None, 30), True))
+
+
 def a_second_openers_mapping(cluster: Any, a: str, b: str, c: str) -> Verdict:
     fd, second = create(cluster, a, os.O_WRONLY), os.open(a, os.O_RDWR)
     map = Map(second, 3 * PAGE)
@@ -177,4 +186,4 @@ def the_time_of_the_last_write(cluster: Any, a: str, b: str, c: str) -> Verdict:
 
 
 main([plain_saves, a_save_longer_than_the_buffer, *BESIDE, a_second_openers_mapping, its_own_mapping, a_mapping_on_a_frozen_node,
-      appends, the_time_of_the_last_write, a_crash])
+      appends, the_time_of_the_last_write, a_crash, the_death_of_node_and_keeper])
