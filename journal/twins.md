@@ -71,8 +71,10 @@ The size of a call no longer matters. The artists save again as soon as they can
 - **A cut at `close`, and no more.** The commit could not give the token back. **Retiring at `close`** did, but cost every shell's redirection its twin. Hence the rest, after which the gate can open again.
 - **A gate that stayed open until the deadline.** A quota was enforced late. It is open for 100 ms.
 - **A rest at `close` came before the unlock.** A killed program's `close` is answered at once, its successor can get the same number as a lock's owner, and the late unlock then took the successor's lock (`dead_process_unlocks.py`, one try of five). A lock now waits for such a `close`.
+- **A commit took the last cut within sixteen batches,** and was then ended by its count of pieces, between two cuts. That count now chooses the cut.
 - **Retiring twins during a stop** hung it. A rest waits for the inode's lock by an errand's `chown`, and a stopping node leaves every change to its successor.
 - **An errand's open waited for the last errand's file to leave passthrough.** That was behind a lock that only the successor could free, and the stop hung once in about twenty. Such an open now fails.
+- **The keeper dropped the `RELEASE` of an errand's file during a lapse,** so the node waited for ever to see it, in one pause of twenty. The keeper now passes it on.
 - **The errands had both the hidden device and the twins open.** With the node and the keeper dead, their exit waited for a twin's times to be sent, on a connection that only they kept alive. The device is now with a second process.
 
 ## What keeps them off

@@ -2,13 +2,17 @@
 
 Exits 1 if a byte, a size or a time is wrong, or if a plain save has not kept its twin.
 """
+
 import subprocess
-from typing import Any, Callable
+from collections.abc import Callable
+from pathlib import Path
+from typing import Any
+
 from kernel_cases import *
 from mounts import Program
 
 os.environ["LARKFS_EXPERIMENTAL_TWINS"] = "1"
-if "nr_writeback_temp" in open("/proc/vmstat").read():
+if "nr_writeback_temp" in Path("/proc/vmstat").read_text():
     print("SKIPPED twins, which take Linux 6.16")
     sys.exit(0)
 ONES, Verdict = b"1" * 6000, tuple[bool, str]
@@ -30,7 +34,11 @@ def create(cluster: Any, path: str, access: int = os.O_RDWR) -> int:
 
 
 def compare(*pairs: tuple[Any, Any]) -> Verdict:
-    wrong = [f"{number}: {found!r:.60} is not {wanted!r:.60}" for number, (found, wanted) in enumerate(pairs) if found != wanted]
+    wrong = [
+        f"{number}: {found!r:.60} is not {wanted!r:.60}"
+        for number, (found, wanted) in enumerate(pairs)
+        if found != wanted
+    ]
     return bool(wrong), "; ".join(wrong) or "all is as written"
 
 
@@ -46,21 +54,24 @@ def plain_saves(cluster: Any, a: str, b: str, c: str) -> Verdict:
 
     def by_python() -> None:
         with open(a, "wb") as file:
-            for at in range(0, len(data), 1000):
-                file.write(data[at:at + 1000])
+            file.writelines(data[at : at + 1000] for at in range(0, len(data), 1000))
 
     def by_mkstemp() -> None:
         fd, draft = tempfile.mkstemp(dir=os.path.dirname(a))
         os.write(fd, bytes(8) + data[8:5000]), os.fsync(fd), os.write(fd, data[5000:]), os.pwrite(fd, data[:8], 0)
-        found.append(((os.fstat(fd).st_size, os.lseek(fd, 0, os.SEEK_END), os.pread(fd, 9, 0)), (len(data), len(data), data[:9])))
+        found.append(
+            ((os.fstat(fd).st_size, os.lseek(fd, 0, os.SEEK_END), os.pread(fd, 9, 0)), (len(data), len(data), data[:9]))
+        )
         os.fchmod(fd, 0o640), os.close(fd), os.rename(draft, a)
 
     def by_shell() -> None:
-        subprocess.run(["sh", "-c", '{ dd bs=4k count=100 iflag=fullblock; cat; } > "$0" 2> /dev/null', a], input=data)
+        subprocess.run(
+            ["sh", "-c", '{ dd bs=4k count=100 iflag=fullblock; cat; } > "$0" 2> /dev/null', a], input=data, check=True
+        )
 
     for way in 2 * [by_python, by_mkstemp, by_shell]:
         way(), found.append((whole(b), data)), found.append((whole(a), data))
-    made, retired = (now - then for now, then in zip(twins(cluster), before))
+    made, retired = (now - then for now, then in zip(twins(cluster), before, strict=True))
     # One that empties a file gets none while an errand still has that open.
     return compare((made - retired >= 4, True), *found)
 
@@ -75,6 +86,7 @@ def a_save_longer_than_the_buffer(cluster: Any, a: str, b: str, c: str) -> Verdi
 
 def beside(name: str, meanwhile: Callable[[Any, int, str, str], Any], expected: bytes) -> Callable[..., Verdict]:
     """The writer adds 100 bytes afterwards, and reads all back if it can."""
+
     def case(cluster: Any, a: str, b: str, c: str) -> Verdict:
         found, wanted = [], expected[:6000].ljust(6000, b"\0") + b"2" * 100 + expected[6100:]
         for access in os.O_WRONLY, os.O_RDWR:
@@ -86,6 +98,7 @@ def beside(name: str, meanwhile: Callable[[Any, int, str, str], Any], expected: 
             os.write(fd, b"2" * 100), found.append((whole(f"{a}{access}"), wanted)), os.close(fd)
             found += [(whole(f"{path}{access}"), wanted) for path in (a, b)]
         return compare(*found)
+
     case.__name__ = name
     return case
 
@@ -124,7 +137,13 @@ def a_crash(cluster: Any, a: str, b: str, c: str) -> Verdict:
     program(f"saved, unsaved = (os.open({a!r} + end, os.O_RDWR | os.O_CREAT) for end in ('saved', ''))")
     program(f"os.write(saved, {ONES!r}), os.fsync(saved), os.write(unsaved, {ONES!r})")
     cluster.processes[0].kill(), cluster.processes[0].wait(), cluster.start(0)
-    calls = "os.write(unsaved, b'2')", "os.close(unsaved)", f"os.rename({a!r}, {a!r} + 'new')", "os.write(saved, b'2')", "os.close(saved)"
+    calls = (
+        "os.write(unsaved, b'2')",
+        "os.close(unsaved)",
+        f"os.rename({a!r}, {a!r} + 'new')",
+        "os.write(saved, b'2')",
+        "os.close(saved)",
+    )
     outcomes = list(map(program, calls))
     # On a slow host the writes may have been saved by themselves.
     lost = (outcomes[:3], ["EIO"] * 3) if outcomes[0] != 1 else (whole(b + "new"), ONES + b"2")
@@ -185,5 +204,17 @@ def the_time_of_the_last_write(cluster: Any, a: str, b: str, c: str) -> Verdict:
     return compare((began <= os.stat(b).st_mtime <= written + 0.1, True))
 
 
-main([plain_saves, a_save_longer_than_the_buffer, *BESIDE, a_second_openers_mapping, its_own_mapping, a_mapping_on_a_frozen_node,
-      appends, the_time_of_the_last_write, a_crash, the_death_of_node_and_keeper])
+main(
+    [
+        plain_saves,
+        a_save_longer_than_the_buffer,
+        *BESIDE,
+        a_second_openers_mapping,
+        its_own_mapping,
+        a_mapping_on_a_frozen_node,
+        appends,
+        the_time_of_the_last_write,
+        a_crash,
+        the_death_of_node_and_keeper,
+    ]
+)

@@ -198,7 +198,10 @@ impl StandIn<'_> {
     fn refuse(&self, slot: &Slot, request: &Request, errno: Errno) {
         let (Connection { device, shared, .. }, unique) = (self.connection, request.header.unique);
         let must_take_effect = match request.header.opcode {
-            _ if closes_own_file(request) => false,
+            // Beside twins, the node counts the files that it has opened for errands.
+            opcode if closes_own_file(request) => {
+                device.1.is_some() && opcode != op::FLUSH && !shared.slots.is_half_full()
+            }
             op::RELEASE | op::RELEASEDIR => true,
             // These give up locks. Any number can come, and the release of their handle does the same later.
             op::FLUSH => !shared.slots.is_half_full(),

@@ -6,6 +6,7 @@
 
 use std::cell::RefCell;
 use std::collections::BTreeMap;
+use std::time::Duration;
 
 use larkfs_host::Signal;
 
@@ -14,6 +15,9 @@ use crate::ids::{Fh, Vnode};
 use crate::notes::{Note, Noted};
 use crate::types::{AccessMode, Origin};
 use crate::vfs::Vfs;
+
+/// A keeper that is short of room may have dropped a `RELEASE`. If the file is still open after all, Linux fails the `open`.
+const PASSING_TIME_MAX: Duration = Duration::from_secs(30);
 
 struct Passed {
     opener: u32,
@@ -47,7 +51,15 @@ impl Vfs {
     pub(crate) async fn await_end_of_passing(&self, vnode: Vnode) {
         if let Some(mount) = self.kernel.twin_mount() {
             mount.former_errands_ended().await;
-            self.twins.passing.released.wait_until(|| !self.is_still_passed(vnode)).await
+            let Passing { errands_files, released, .. } = &self.twins.passing;
+            if self
+                .host
+                .timeout(PASSING_TIME_MAX, released.wait_until(|| !self.is_still_passed(vnode)))
+                .await
+                .is_err()
+            {
+                errands_files.borrow_mut().remove(&vnode);
+            }
         }
     }
 
