@@ -224,6 +224,7 @@ The *first audit of the code* is the [hostile reading of `d214d2e`](../open-bugs
 - [N176](N176-saves-waited-for-a-count.md): After one fault, saves on crowded disks waited for over 5 s.
 - [N320](N320-accepted-bytes-inherited-a-spent-wait.md): An accepted append was refused before it had tried the room that is kept for it.
 - [N371](N371-writes-accepted-on-garbage.md): `write` accepted bytes on the strength of garbage that never came free.
+- [N410](N410-a-discarded-cut.md): The kernel discarded the answer that was to lower a size, and nobody gave it again.
 - [N374](N374-a-killed-job-behind-a-live-one.md): A killed job that waited behind a live one landed on a later save.
 - [N400](N400-a-read-missed-its-own-machines-growth.md): A read ended short of a write of its own machine that another machine had read.
 - [K38](K38-a-repair-waited-for-ever.md): A repair waited for ever.

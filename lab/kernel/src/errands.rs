@@ -190,7 +190,12 @@ impl Kernel for Linux {
     fn refresh(&self, errand: ErrandId, vnode: Vnode) -> Finished<Option<KernelCopy>> {
         self.run_on(errand, vnode, async |thread, inode| {
             thread.linux.stops.take_step(REFRESHERS).await;
-            let _may_be_refused = thread.refresh(&inode, None).await;
+            let overtaken = &thread.linux.refreshes_to_overtake;
+            if overtaken.replace(overtaken.get().saturating_sub(1)) > 0 {
+                _ = thread.inquire(async |vfs, origin| vfs.getattr(origin, inode.vnode, None).await).await;
+            } else {
+                let _may_be_refused = thread.refresh(&inode, None).await;
+            }
             copy_of(&inode)
         })
     }

@@ -58,6 +58,7 @@ pub struct Linux {
     pub(crate) hurried: RefCell<Vec<u32>>,
     pub(crate) hurry_began: Signal,
     pub(crate) stops: Rc<Stops>,
+    pub(crate) refreshes_to_overtake: Cell<usize>,
     pub(crate) keeps_positions: Cell<bool>,
     pub(crate) lacks_privilege: Cell<bool>,
     pub(crate) ended_errands: RefCell<BTreeSet<u32>>,
@@ -105,6 +106,7 @@ impl Linux {
             hurried: RefCell::default(),
             hurry_began: Signal::default(),
             stops: Rc::default(),
+            refreshes_to_overtake: Cell::new(0),
             keeps_positions: Cell::new(false),
             lacks_privilege: Cell::new(false),
             ended_errands: RefCell::default(),
@@ -183,6 +185,11 @@ impl Linux {
     /// How many requests programs have sent.
     pub fn requests(&self) -> u64 {
         self.requests.get()
+    }
+
+    /// So many errands that refresh attributes have their answers discarded, as if a notice had overtaken each.
+    pub fn overtake_refreshes(&self, count: usize) {
+        self.refreshes_to_overtake.set(count);
     }
 
     /// The sum of its own copies of all sizes.

@@ -54,6 +54,21 @@ fn a_mapping_ends_where_another_machine_has_cut_its_file() {
     assert_eq!(reader.on(&file, async |it| it.send(0, 10_000).await).unwrap(), [2; 3]);
 }
 
+/// N410.
+#[test]
+fn a_kernel_that_discards_the_answers_of_a_cut_has_its_size_when_the_truncation_returns() {
+    for (size, discarded) in [(0, 1), (0, 3), (10, 3)] {
+        let (_world, [writer, reader, ..]) = cluster();
+        writer.save("log", [1; 9000]);
+        let _file = reader.open("log");
+        let others = reader.linux.total_size() - 9000;
+        reader.linux.overtake_refreshes(discarded);
+        let cut = AttrChange { size: Some(size), ..AttrChange::default() };
+        writer.run(async move |it| it.set_attr("log", cut).await.unwrap());
+        assert_eq!(reader.linux.total_size() - others, size);
+    }
+}
+
 #[test]
 fn the_pages_of_a_closed_file_are_kept_only_if_it_has_not_changed() {
     let (_world, [writer, reader, ..]) = cluster();
