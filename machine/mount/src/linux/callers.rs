@@ -60,6 +60,9 @@ const MAKES: &[libc::c_long] = &[
     libc::SYS_symlink,
 ];
 
+/// `read`, `readv`, `pread64`, `preadv` and `preadv2`. No rule knows the 64-bit calls that have these numbers.
+const READS_OF_32_BITS: [libc::c_long; 5] =
+    if cfg!(target_arch = "x86_64") { [3, 145, 180, 333, 378] } else { [3, 145, 180, 361, 392] };
 const GETXATTRAT: libc::c_long = 464;
 const SENDFILE: libc::c_long = if cfg!(target_arch = "x86_64") { 40 } else { 71 };
 
@@ -161,15 +164,17 @@ async fn call_of(host: &Host, thread: u32) -> Result<(libc::c_long, [u64; 6]), S
         let words = Vec::from_iter(call.split_whitespace());
         let argument = |index: usize| u64::from_str_radix(words.get(index + 1)?.get(2..)?, 16).ok();
         match words.first().and_then(|number| number.parse().ok()) {
-            // A 32-bit program has other numbers, and its stack is in the lowest 4 GiB.
-            Some(_) if words.iter().nth_back(1).is_some_and(|stack| stack.len() <= "0xffffffff".len()) => {
-                return Err(SystemCall::UNSEEN);
-            }
+            Some(number) if is_ambiguous(number, &words) => return Err(SystemCall::UNSEEN),
             Some(number) => return Ok((number, std::array::from_fn(|index| argument(index).unwrap_or(0)))),
             // It is "running" until it has gone to sleep on its request.
             None => host.sleep(FALLING_ASLEEP_TIME).await,
         }
     }
+}
+
+/// A 32-bit program has other numbers, and its stack and its code, which are the last two `words`, are in the lowest 4 GiB.
+fn is_ambiguous(number: libc::c_long, words: &[&str]) -> bool {
+    !READS_OF_32_BITS.contains(&number) && words.iter().rev().take(2).all(|it| it.len() <= "0xffffffff".len())
 }
 
 /// `None` if it is in no `open` whose flags can be seen.
@@ -285,4 +290,19 @@ fn ranges(id_map: &str) -> Vec<Range<u64>> {
         _ => None,
     };
     id_map.lines().filter_map(range).collect()
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    /// N300. A `read` must wait for a write that has the inode's lock, and an `lseek` has that lock itself.
+    #[test]
+    fn a_32_bit_programs_read_is_told_from_its_lseek() {
+        let of_32_bits = |number| is_ambiguous(number, &["0xffd2a1c8", "0xf7f4c589"]);
+        let ([read, readv, pread64], [lseek, llseek]) = ([3, 145, 180], [19, 140]);
+        assert_eq!([read, readv, pread64, lseek, llseek].map(of_32_bits), [false, false, false, true, true]);
+        // A 64-bit program can have a low stack too.
+        assert!(!is_ambiguous(libc::SYS_readv, &["0xffd2a1c8", "0x7f3a5c2e41f2"]));
+    }
 }
