@@ -36,7 +36,9 @@ A process can die between the note and the answer. That stamp would never show, 
 | **Notes** | Chosen. Only the file concerned waits. |
 
 Nobody looks for most stamps, so `tar` would leave a note for each file, and the keeper reads all notes in a lapse. A thread's next such call proves that its last has ended, and erases that note.
-The notes are of level 8, so a cluster that is still at level 7 has the bug across a restart.
+At first the notes waited for level 8, in case the machine went back to 0b44131a, and so a cluster amid its upgrade kept the bug (N301). That was needless: 0b44131a takes a note that it cannot decode for an empty cell (`link.rs`), and its keeper skips it.
+One that is never overwritten can come back after a second upgrade. It is then like any note whose call has long ended.
+The other half of N301 is a limit. Pinning a file's old segments needs a manager that asks before it frees them, and 0b44131a's does not. Without a pin, the node could only copy the whole file, which nothing bounds.
 
 ## Options for a node without privilege
 | Option | Verdict |

@@ -8,7 +8,7 @@ use std::collections::btree_map::Entry;
 use std::rc::Rc;
 use std::time::Duration;
 
-use larkfs_base::{Instant, Level};
+use larkfs_base::Instant;
 use larkfs_map::View;
 
 use crate::ids::Vnode;
@@ -69,11 +69,6 @@ impl Lapses {
     /// False while nobody would shut the gates for a node that is silent.
     pub fn allows_timeouts(&self) -> bool {
         self.keeper.allows_timeouts()
-    }
-
-    /// `None` while the cluster may yet go back to a program that cannot read it.
-    pub fn note_from(&self, level: Level, note: &Note) -> Option<Noted> {
-        self.view.map().allows(level).then(|| self.notes.write(note))?
     }
 
     /// False if there is no room to record it.

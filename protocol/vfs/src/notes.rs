@@ -77,7 +77,7 @@ pub enum Note {
     },
     /// The last name of this file that has had a timeout.
     Lent(Vnode, NotedPlace),
-    /// From level 8, as are the next two.
+    /// A program of level 7 takes this and the next two for empty cells, so they need not wait for level 8.
     Taker(Vnode, Taker),
     /// This thread has been given another size, and is not known to have let go of the inode's lock.
     Resizer(Vnode, u32),

@@ -11,7 +11,6 @@ use std::cell::{Cell, RefCell};
 use std::rc::{Rc, Weak};
 
 use futures::FutureExt;
-use larkfs_base::Level;
 use larkfs_fs::{Attr, Kind};
 use larkfs_host::Signal;
 
@@ -78,7 +77,7 @@ impl Vfs {
             && let Some(process) = self.kernel.process_of(thread)
         {
             let note = Note::Refresher { vnode, size, thread, process };
-            refresher.noted.set(self.lapses.note_from(Level(8), &note));
+            refresher.noted.set(self.lapses.notes.write(&note));
         }
     }
 

@@ -16,7 +16,7 @@ use std::pin::pin;
 use std::time::Duration;
 
 use futures::future::select;
-use larkfs_base::{Level, Timestamp};
+use larkfs_base::Timestamp;
 use larkfs_fs::{Attr, Kind};
 use serde::{Deserialize, Serialize};
 
@@ -235,7 +235,7 @@ impl Vfs {
                 known.resizer.iter_mut().filter(|it| it.it == origin.thread).for_each(|it| it.noted = None);
             });
         }
-        let note = |note| self.lapses.note_from(Level(8), &note);
+        let note = |note| self.lapses.notes.write(&note);
         let taker = taker.map(|it| Heritable { it, noted: note(Note::Taker(vnode, it)) });
         let resizer = resizes.then_some(origin.thread);
         let resizer = resizer.map(|it| Heritable { it, noted: note(Note::Resizer(vnode, it)) });
