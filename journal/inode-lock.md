@@ -130,7 +130,12 @@ A direct append was exempt from that rule, but only by its flags. The first cure
 
 That was too narrow (N311). A forced test has two synchronous writes at the end, across it and past it, through both kinds of handle and on both kernels (`lab/kernel/tests/kernel/synchronous.rs`). Eight of its twelve cases hung: all cached ones, and direct ones past the end.
 So the rule is now that **no write waits for other kernels while it keeps its own from rising.** It is committed, sweeps its pages, lets the size rise again, and only then waits for the announcement. A cached synchronous write leaves that to its `FSYNC`. The wider exemption has gone again.
-One gap is left. The size cannot rise beside a cached append that ends with a page, since a further piece may follow. If such a write has no descriptor, and another machine is waiting for this kernel, it returns once it is saved, without waiting for the notices.
+
+**An append with no descriptor (N314).** The size cannot rise beside a cached append that ends with a page, if a further piece may follow. Forcing that case showed two things.
+- **A bug, with one machine alone.** Such an append of under a page was only buffered, to be saved with a next piece that need not come. That was left over from the days when synchronous writes took the same road. It is now saved at once, and the token is kept for any rest.
+- **A limit, with two.** If the call's length can be read, its last piece is known, and both calls wait for each other's kernels and end. For io_uring, `splice` and a 32-bit program it cannot ([W37](bugs/W37-a-copy-missed-its-own-append.md#appends-that-may-go-on)).
+  Neither kernel's size can then rise before its own write is answered, so one must be answered before the other kernel has its size. A short count would end the call, but tear the record. To refuse it would be to refuse it at every try.
+  A node cannot see whether the other is stuck too, so it stops waiting once anybody waits for its own size.
 
 **Wrong guess.** That the circle went through the inode's lock, since both nodes had an errand waiting for it.
 

@@ -291,7 +291,8 @@ impl Kernel for Linux {
     }
 
     fn process_of(&self, thread: u32) -> Option<u32> {
-        Some(thread).filter(|it| !self.ended_errands.borrow().contains(it))
+        let process = self.processes.borrow().get(&thread).copied().unwrap_or(thread);
+        (!self.ended_errands.borrow().contains(&thread)).then_some(process)
     }
 
     /// No program is sent signals.

@@ -428,6 +428,14 @@ impl File {
         self.ask(async |vfs, origin, vnode, fh| vfs.flush(origin, vnode, fh, fh.0).await).await
     }
 
+    /// The same by another thread of the opener's process.
+    pub async fn close_in_other_thread(&self) -> Result<()> {
+        let Opened { linux, opener, inode, reply, .. } = &*self.opened;
+        let thread = linux.thread(opener.uid, SystemCall::Other, None);
+        linux.processes.borrow_mut().insert(thread.origin.thread, opener.thread);
+        thread.ask(async |vfs, origin| vfs.flush(origin, inode.vnode, reply.fh, reply.fh.0).await).await
+    }
+
     pub async fn close(mut self) -> Result<()> {
         self.is_closed = true;
         let (thread, inode, fh) = self.begin();

@@ -53,6 +53,8 @@ pub struct Linux {
     pub(crate) claims: RefCell<BTreeMap<u32, [(Vnode, larkfs_fs::Name); 2]>>,
     pub(crate) errands_at_locks: RefCell<Vec<ErrandId>>,
     pub(crate) system_calls: RefCell<BTreeMap<u32, SystemCall>>,
+    /// The process of each thread that is not the first of its own.
+    pub(crate) processes: RefCell<BTreeMap<u32, u32>>,
     pub(crate) write_lengths: RefCell<BTreeMap<u32, u64>>,
     pub(crate) keeper: KeeperState,
     pub(crate) hurried: RefCell<Vec<u32>>,
@@ -101,6 +103,7 @@ impl Linux {
             claims: RefCell::default(),
             errands_at_locks: RefCell::default(),
             system_calls: RefCell::default(),
+            processes: RefCell::default(),
             write_lengths: RefCell::default(),
             keeper: KeeperState::default(),
             hurried: RefCell::default(),

@@ -249,7 +249,6 @@ impl Vfs {
             let revoke = revocation(flags.clears_set_ids);
             let saving = match is_sync && !awaits_fsync {
                 false if may_go_on => Saving::WithNext,
-                true if may_go_on && is_cached && place == Place::End => Saving::WithNext,
                 true => Saving::Now,
                 false => Saving::Later,
             };
