@@ -22,6 +22,7 @@ Changes of an existing inode's owner or mode, and `rmdir`, go through the mount,
 ## Knowing that two trees are equal
 - **Size and time are not enough.** The manual used to say `rsync -I`, since a file that has lost data keeps both. So each shard is asked once whether it suspects a loss.
   A copy's change time is from before its source was read, so a source with a later one has its bytes compared. That costs reads, and no copy.
+  The import itself raises that time when it takes another name from the copy, and so once hid a change (N450). To remember such copies would not outlast an interrupted run. So a copy that has ever lost a name, as its count of changes shows, is compared in every run.
 - **Hard links need no shared table.** A first walk counts each inode's names within the source. A backup's files all have several links, but mostly one name in a generation, and must still go in batches. That takes 8 bytes for each such name.
   One part has all the names of a file. A copy is kept only if its link count equals the number of those names that lead to it, which also parts files that the source has parted.
 - **Parts go by a hash of the directory's path,** or of the file's if it is large. Sharing out a listing by position would spread a huge directory, but two machines can see different listings, and would both skip a file that has not changed.

@@ -185,7 +185,10 @@ impl Worker<'_> {
             return Ok(false);
         }
         // A program can put a file's modification time back, but not its change time.
+        // The copy's also rises as it loses a name, which an import can take before it gets to the others.
+        let has_lost_name = attr.names_version > attr.nlink.into();
         let is_doubted = self.pass.is_verifying
+            || has_lost_name
             || wanted.attr.ctime.seconds.saturating_add(SKEW_SECONDS_MAX) >= attr.ctime.seconds;
         let source =
             Source { history: &self.history, snapshot: Epoch::END, class: Class::Read, progress: &|_| () };
