@@ -72,6 +72,7 @@ One form could be cured: the holder could *open* a changed file after the loss, 
 
 ## The locked file itself still opens
 Refusing a holder's `open` of a changed file broke two scenarios, in which programs open the locked file again to ask for its lock. That refusal hid nothing, since the lock's descriptor can be mapped anyway. It now applies only to other files.
+At first that spared any file on which *somebody* had lost a lock, so the holder of one lock could map another job's locked file (N451). Now only a holder of that very lock is spared.
 
 ## The orphan that keeps a lock by a mapping is an open bug (N330)
 It is no limit: a lock that no process has a descriptor of can be told from a holder's exit. `5e4670be` did that, by two searches of all processes 100 ms apart, and then counted every program of that user as a holder.

@@ -1,6 +1,7 @@
 """An `flock` is lost, and its next holder changes a file.
 
 With `opens_afterwards`, a stranger beside the holder reads that file, and the holder then opens and maps it.
+With `opens_anothers_locked_file`, a second job has a lock on that file, which is lost too.
 With `shares_pages`, it had done so before.
 With `keeps_it_by_a_mapping`, an orphan keeps the lock only by an untouched mapping, and makes a directory.
 Exits 1 if the holder sees the new bytes, or changes anything.
@@ -16,16 +17,17 @@ import signal
 from programs import Program, contents, in_child, libc, main, save
 
 
-def lose_lock(cluster, there):
+def lose_lock(cluster, there, locks_data=False):
     cluster.signal(0, signal.SIGSTOP)
     with open(there) as file:
         fcntl.flock(file, fcntl.LOCK_EX)
         with open(f"{there}.data", "r+b") as data:
+            locks_data and fcntl.flock(data, fcntl.LOCK_EX)
             data.write(b"new")
     cluster.signal(0, signal.SIGCONT)
 
 
-def look_through_a_mapping(cluster, here, there, is_mapped_before):
+def look_through_a_mapping(cluster, here, there, is_mapped_before, is_data_locked=False):
     def map_data():
         return mmap.mmap(os.open(f"{here}.data", os.O_RDONLY), 3, prot=mmap.PROT_READ)
 
@@ -39,8 +41,10 @@ def look_through_a_mapping(cluster, here, there, is_mapped_before):
 
     save(here, b"o"), save(f"{here}.data", b"old")
     holder = Program(lock, look)
+    if is_data_locked:
+        Program(lambda: fcntl.flock(os.open(f"{here}.data", os.O_RDONLY), fcntl.LOCK_EX), repr)
     with open(f"{here}.data"):
-        lose_lock(cluster, there)
+        lose_lock(cluster, there, is_data_locked)
         assert contents(f"{here}.data") == b"new"
         holder.go()
         seen = holder.answer()
@@ -58,6 +62,10 @@ def map_by_hand(path, prepare=lambda _: None):
 
 def opens_afterwards(cluster, a, b, c):
     return look_through_a_mapping(cluster, a, b, False)
+
+
+def opens_anothers_locked_file(cluster, a, b, c):
+    return look_through_a_mapping(cluster, a, b, False, is_data_locked=True)
 
 
 def shares_pages(cluster, a, b, c):
@@ -79,4 +87,4 @@ def keeps_it_by_a_mapping(cluster, a, b, c):
     return (has_made := os.path.exists(f"{b}.heirs")), f"the orphan has made a directory: {has_made}"
 
 
-main([opens_afterwards, shares_pages, keeps_it_by_a_mapping])
+main([opens_afterwards, opens_anothers_locked_file, shares_pages, keeps_it_by_a_mapping])

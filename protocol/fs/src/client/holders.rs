@@ -26,9 +26,9 @@ impl Client {
         self.parts.session.may_mislead(stamp)
     }
 
-    /// Whether the file has a lock here that is lost or in doubt.
-    pub fn has_unsure_lock_on(&self, ino: Ino) -> bool {
-        self.parts.session.has_unsure_lock_on(ino)
+    /// Whether the caller acts for a lock on the file that is lost or in doubt.
+    pub async fn acts_for_unsure_lock_on(&self, ino: Ino) -> bool {
+        self.parts.session.acts_for_unsure_lock_on(self.user(), ino).await
     }
 
     /// Fails if such a change may have come after the loss of a lock for which the caller acts. It waits while such a lock is in doubt.

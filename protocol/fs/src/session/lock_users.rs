@@ -100,8 +100,12 @@ impl Session {
         self.has_unsure_lock(|_, holding| holding.stamp < stamp)
     }
 
-    pub fn has_unsure_lock_on(&self, ino: Ino) -> bool {
-        self.has_unsure_lock(|file, _| file.ino == ino)
+    pub async fn acts_for_unsure_lock_on(&self, user: User, ino: Ino) -> bool {
+        if !self.has_unsure_lock(|file, _| file.ino == ino) {
+            return false;
+        }
+        self.look_into([user], Look::Recent).await;
+        self.has_unsure_lock(|file, it| file.ino == ino && self.0.lineages.acts_for(user, file, it))
     }
 
     pub async fn check_sight(&self, user: User, stamp: u64) -> Result<()> {
