@@ -59,8 +59,8 @@ One form could be cured: the holder could *open* a changed file after the loss, 
 
 **Heirs.** `mmap` and `fork` send no request, and a write-back names no process. The only record of who has a mapping is `/proc/PID/maps`.
 - A child that was sent a stranger's descriptor can map it, store, and unmap it while the node is away. Nothing is then left to read. To count every store on the machine as the holder's would drop other jobs' work.
-- An orphan's untouched mapping could be found there, but only by reading the maps of every program that calls, and of its ancestors. That takes `mmap_lock`, which `munmap` holds in `fuse_vma_close` while it waits for the very write-back that is being judged.
-  A time limit would have to count that stranger as a holder, and drop its stores. The reader can also make the last `mmput`, so that an exit does not wait for its stores (L41). Both would lose innocent programs' data more often than such an orphan exists.
+- An orphan's untouched mapping can be found there, by reading the maps of the program that calls, and of its ancestors. That takes `mmap_lock`, which `munmap` holds in `fuse_vma_close` while it waits for the very write-back that is being judged.
+  A time limit would have to count that stranger as a holder, and drop its stores. The reader can also make the last `mmput`, so that an exit does not wait for its stores (L41). Beside every lost lock, both would lose innocent programs' data more often than such an orphan exists. So that is done [only where it may exist](#the-orphan-that-keeps-a-lock-by-a-mapping-n330).
 - That no process has the descriptor proves no mapping: it is also so while a holder exits, which is what most do next.
 
 ## What is left
@@ -74,7 +74,15 @@ One form could be cured: the holder could *open* a changed file after the loss, 
 Refusing a holder's `open` of a changed file broke two scenarios, in which programs open the locked file again to ask for its lock. That refusal hid nothing, since the lock's descriptor can be mapped anyway. It now applies only to other files.
 At first that spared any file on which *somebody* had lost a lock, so the holder of one lock could map another job's locked file (N451). Now only a holder of that very lock is spared.
 
-## The orphan that keeps a lock by a mapping is an open bug (N330)
+## The orphan that keeps a lock by a mapping (N330)
 It is no limit: a lock that no process has a descriptor of can be told from a holder's exit. `5e4670be` did that, by two searches of all processes 100 ms apart, and then counted every program of that user as a holder.
 That cured the orphan in 20 runs of 20. But it failed the user's unrelated jobs, which the promises forbid: in `holders_that_are_hard_to_find_change_nothing_after_a_restart`, a stranger's `flock` and `mkdir` gave `EIO`. So it was taken out.
-Left to try: count only that user's orphans, and only if the lock's taker has ended.
+
+| Option | Verdict |
+|---|---|
+| Count that user's orphans, once the taker has ended | Nearly every process descends from one that looks like an orphan: a service, or a session's leader. A daemon that forks with a locked pidfile would fail all of its user's later logins. Not built. |
+| **Read the caller's mappings, and its ancestors'** | Chosen. It convicts nobody who has not mapped the locked file. |
+
+The hazards of that look are kept to where such an orphan can be: the lock is lost or in doubt, its handle can be mapped, the caller has its user, and neither its taker nor its opener has the descriptor any more.
+A look that takes over two seconds may be waiting for its own verdict, so its program then counts as a holder, like any that cannot be seen.
+`/proc` does not say through which handle a file is mapped. So under those conditions, another job of that user that has mapped the locked file by itself counts too.

@@ -305,6 +305,11 @@ impl Kernel for Linux {
         ready(Some(Lineage { processes: vec![thread], ..Lineage::default() })).boxed_local()
     }
 
+    /// No thread inherits a mapping.
+    fn mapped_by(&self, _: Vec<u32>, _: Vec<Ino>) -> Finished<Vec<Ino>> {
+        ready(Vec::new()).boxed_local()
+    }
+
     fn claim_of(&self, origin: Origin) -> Finished<Option<[(Vnode, Name); 2]>> {
         ready(self.claims.borrow().get(&origin.thread).cloned()).boxed_local()
     }

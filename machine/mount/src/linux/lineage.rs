@@ -1,4 +1,4 @@
-//! Finding a thread's ancestors, and which handles they have. Only an errand may do so.
+//! Finding a thread's ancestors, and which handles and mappings they have. Only an errand may do so.
 
 use std::collections::BTreeSet;
 use std::os::fd::{AsFd, AsRawFd, OwnedFd};
@@ -10,7 +10,7 @@ use rustix::fs::{AtFlags, CWD, StatxFlags, statx};
 use rustix::io::Errno;
 use rustix::process::{Pid, PidfdFlags, PidfdGetfdFlags, pidfd_getfd, pidfd_open};
 
-use super::callers::{process_of, stat_fields};
+use super::callers::{process_of, read, stat_fields};
 
 const PF_EXITING: u32 = 0x4;
 const ANCESTORS_MAX: usize = 4096;
@@ -55,6 +55,24 @@ pub fn of(mut thread: u32, files: &[Ino], close: impl Fn(OwnedFd)) -> Option<Lin
         (id, thread) = (process.parent, process.parent);
     }
     Some(lineage)
+}
+
+/// A process that may not be looked into has none.
+pub fn mapped_by(processes: &[u32], mut files: Vec<Ino>) -> Vec<Ino> {
+    let Ok((device, _)) = identity(CWD, ".") else { return Vec::new() };
+    let mut mapped = BTreeSet::new();
+    for maps in processes.iter().filter_map(|&it| read(it, "maps")) {
+        mapped.extend(maps.lines().filter_map(file_of_mapping));
+    }
+    files.retain(|it| mapped.contains(&(device, it.number())));
+    files
+}
+
+fn file_of_mapping(line: &str) -> Option<Identity> {
+    let mut fields = line.split_whitespace().skip(3);
+    let (major, minor) = fields.next()?.split_once(':')?;
+    let device = (u32::from_str_radix(major, 16).ok()?, u32::from_str_radix(minor, 16).ok()?);
+    Some((device, fields.next()?.parse().ok()?))
 }
 
 type Identity = ((u32, u32), u64);

@@ -20,6 +20,8 @@ pub(super) enum Line {
     Touches(Vnode),
     /// At programs, which can have any number of descriptors.
     Looks,
+    /// At their mappings, which waits for their memory's lock.
+    Maps,
     /// These end by themselves, or nobody repeats them before they have.
     Others,
 }

@@ -2,6 +2,9 @@
 //!
 //! A program acts for a lock if it or an ancestor has taken the lock, has opened the descriptor through which it was taken,
 //! or has that descriptor now. If that cannot be told, it acts for all the locks of its user.
+//!
+//! A mapping keeps a lock too, and is inherited. To read a program's mappings can hold it up, so that is done only where the
+//! lock's taker and opener are no longer known to have the descriptor.
 
 use std::cell::RefCell;
 use std::collections::{BTreeMap, BTreeSet};
@@ -14,10 +17,12 @@ use larkfs_host::Host;
 use larkfs_meta::LockFamily;
 
 use crate::files::{File, Holding, OpenFiles, User};
-use crate::{Handle, Kernel, Lineage};
+use crate::{Access, Handle, Kernel, Lineage};
 
 const RECENT: Duration = Duration::from_millis(500);
 const KEPT_FOR: Duration = Duration::from_secs(10);
+/// The look may be waiting for a write-back, and that for the verdict. The program then counts as having mapped the file.
+const MAPS_WAIT_MAX: Duration = Duration::from_secs(2);
 
 /// How old a look at a program may be. It can be sent a lock's descriptor at any time.
 #[derive(Clone, Copy)]
@@ -44,6 +49,8 @@ struct Seen {
     /// The handles that were looked for.
     sought: BTreeSet<Handle>,
     lineage: Option<Lineage>,
+    /// The handles whose locks they may keep by a mapping.
+    kept: BTreeSet<Handle>,
 }
 
 impl Lineages {
@@ -81,10 +88,15 @@ impl Lineages {
             return false;
         }
         self.by_thread.borrow_mut().retain(|_, seen| at - seen.at < KEPT_FOR);
-        let looks = threads.iter().map(|&it| self.kernel.lineage(it, files.iter().copied().collect()));
-        for (&thread, lineage) in threads.iter().zip(join_all(looks).await) {
+        let passed_on = join_all(locks.iter().map(|it| self.may_be_passed_on(it, users))).await;
+        let passed_on = Vec::from_iter(locks.iter().zip(passed_on).filter_map(|(it, is)| is.then_some(it)));
+        let looks = threads.iter().map(async |&thread| {
+            let lineage = self.kernel.lineage(thread, files.iter().copied().collect()).await;
+            (self.kept_by_mappings(lineage.as_ref(), &passed_on).await, lineage)
+        });
+        for (&thread, (kept, lineage)) in threads.iter().zip(join_all(looks).await) {
             let mut all = self.by_thread.borrow_mut();
-            let mut seen = Seen { at: self.host.now(), sought: sought.clone(), lineage };
+            let mut seen = Seen { at: self.host.now(), sought: sought.clone(), lineage, kept };
             // Two callers that ask about different files must not undo each other's looks.
             if let Some(earlier) = all.remove(&thread) {
                 let handles = earlier.lineage.into_iter().flat_map(|it| it.handles);
@@ -93,11 +105,35 @@ impl Lineages {
                     it.handles.sort_unstable();
                     it.handles.dedup();
                 });
+                seen.kept.extend(earlier.kept.difference(&sought));
                 seen.sought.extend(earlier.sought.into_iter().filter(|&it| self.files.opened(it).is_ok()));
             }
             all.insert(thread, seen);
         }
         true
+    }
+
+    /// Whether one of `users` may have inherited the lock with a mapping alone.
+    async fn may_be_passed_on(&self, (file, holding): &Subject, users: &BTreeSet<User>) -> bool {
+        let Ok(opened) = self.files.opened(holding.handle) else { return false };
+        if opened.access == Access::Write || !holding.user.is_among(users) {
+            return false;
+        }
+        let takers = holding.locks.iter().map(|it| it.pid).chain(opened.user.map(|it| it.thread));
+        let looks = BTreeSet::from_iter(takers).into_iter().map(|it| self.kernel.lineage(it, vec![file.ino]));
+        !join_all(looks).await.iter().flatten().any(|it| it.handles.contains(&holding.handle))
+    }
+
+    /// Linux does not say through which handle a file has been mapped.
+    async fn kept_by_mappings(&self, lineage: Option<&Lineage>, locks: &[&Subject]) -> BTreeSet<Handle> {
+        let is_blind = || larkfs_base::planted("mappings-keep-no-lock");
+        let Some(lineage) = lineage.filter(|_| !locks.is_empty() && !is_blind()) else {
+            return BTreeSet::new();
+        };
+        let files = Vec::from_iter(locks.iter().map(|(file, _)| file.ino));
+        let mapped = self.kernel.mapped_by(lineage.processes.clone(), files.clone());
+        let mapped = self.host.timeout(MAPS_WAIT_MAX, mapped).await.unwrap_or(files);
+        locks.iter().filter(|(file, _)| mapped.contains(&file.ino)).map(|(_, it)| it.handle).collect()
     }
 
     pub fn acts_for(&self, user: User, file: &File, holding: &Holding) -> bool {
@@ -114,6 +150,7 @@ impl Lineages {
         let may_be_kin = holding.user.counts_as(user)
             || holding.locks.iter().any(|it| it.owner.family == LockFamily::Fcntl);
         if own.handles.contains(&holding.handle)
+            || holding.user.counts_as(user) && all[&user.thread].kept.contains(&holding.handle)
             || may_be_kin && lockers().chain(opener).any(|it| own.processes.contains(&it))
         {
             return Some(true);

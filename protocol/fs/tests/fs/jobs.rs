@@ -167,3 +167,30 @@ fn only_they_are_kept_from_seeing_what_has_changed_since_and_nothing_else() {
         assert_eq!([look(changed), look(same)], [fate, Ok(())], "thread {thread}");
     }
 }
+
+/// N330. While the taker has the descriptor, another job's mapping of the locked file is that job's own.
+#[test]
+fn a_mapping_makes_a_holder_only_once_the_taker_has_let_go_of_the_descriptor() {
+    const STUCK: u32 = 21;
+    for has_ended in [false, true] {
+        let desk = Desk::new(7);
+        let kernel = &desk.ws[4].kernel;
+        for (thread, processes) in [(HEIR, vec![HEIR]), (CHILD, vec![CHILD, HEIR]), (STUCK, vec![STUCK])] {
+            kernel
+                .lineages
+                .borrow_mut()
+                .insert(thread, Lineage { processes, handles: Vec::new(), is_whole: true });
+        }
+        kernel.lineages.borrow_mut().retain(|&thread, _| thread != HOLDER || !has_ended);
+        kernel.maps.borrow_mut().extend([(HEIR, Some(desk.lock_file)), (STUCK, None)]);
+        desk.lose_lock(|| ());
+        let made = [HEIR, CHILD, STUCK, OTHER_JOB].map(|thread| {
+            let name = format!("dir {thread}");
+            desk.run(thread, async move |fs| {
+                fs.make(ROOT, name.as_bytes(), new(Kind::Directory)).await.map(drop)
+            })
+        });
+        let fate = if has_ended { LOST } else { Ok(()) };
+        assert_eq!(made, [fate, fate, fate, Ok(())]);
+    }
+}

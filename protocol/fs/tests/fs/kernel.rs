@@ -7,7 +7,7 @@ use std::rc::Rc;
 use std::time::Duration;
 
 use futures::FutureExt;
-use futures::future::{LocalBoxFuture, OptionFuture};
+use futures::future::{LocalBoxFuture, OptionFuture, pending, ready};
 use larkfs_base::{Bytes, Ino, Instant, MIB};
 use larkfs_fs::{Client, Forgetting, Handle, Kernel, Lineage, Result};
 use larkfs_host::{Host, Signal};
@@ -53,6 +53,8 @@ pub struct KeepingKernel {
     pub writing_until: Cell<Instant>,
     /// By thread. Any other cannot be seen.
     pub lineages: RefCell<BTreeMap<u32, Lineage>>,
+    /// What each process has mapped. With `None`, the look never ends.
+    pub maps: RefCell<BTreeMap<u32, Option<Ino>>>,
     pub killed: RefCell<BTreeSet<u32>>,
 }
 
@@ -70,6 +72,7 @@ impl KeepingKernel {
             growing_until,
             writing_until,
             lineages: RefCell::default(),
+            maps: RefCell::default(),
             killed: RefCell::default(),
         }
     }
@@ -146,6 +149,12 @@ impl Kernel for KeepingKernel {
     fn lineage(&self, thread: u32, _: Vec<Ino>) -> LocalBoxFuture<'static, Option<Lineage>> {
         let lineage = self.lineages.borrow().get(&thread).cloned();
         self.host.sleep(FORGETTING_TIME).map(|()| lineage).boxed_local()
+    }
+
+    fn mapped_by(&self, processes: Vec<u32>, _: Vec<Ino>) -> LocalBoxFuture<'static, Vec<Ino>> {
+        let mapped: Option<_> =
+            processes.iter().filter_map(|it| self.maps.borrow().get(it).copied()).collect();
+        mapped.map_or(pending().boxed_local(), |it| ready(it).boxed_local())
     }
 
     fn is_killed(&self, thread: u32) -> bool {
