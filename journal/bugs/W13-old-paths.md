@@ -84,5 +84,21 @@ To answer `ESTALE` and hold Linux's second try, that try would have to be told t
 
 ### A second try goes ahead again (N321)
 "No mover goes ahead without its turn" did not hold up. A second try whose directories have been moved meanwhile needs another turn, and Linux does not try a third time, so the program got `ESTALE`.
-`three_nodes_shuffle_the_directories_that_their_programs_work_in` met that in its first run. Such a try goes ahead as it used to, which is an open wrong answer.
-Left to try: keep the root's turn, which both tries need, and take the further ones while holding it.
+`three_nodes_shuffle_the_directories_that_their_programs_work_in` met that in its first run. So for a while such a try went ahead, which `a_second_try_in_other_directories_waits_for_its_turn_too` shows to be wrong.
+
+| Option | Verdict |
+|---|---|
+| Keep the root's turn, and take the further ones while holding it | That keeps out moves between directories, but not a move within the new directory. It would still have to go ahead, or fail. Not built. |
+| Take each directory's turn as the second try walks through it | Its last check before the locks cannot be told from one under them. Not built. |
+| **A mover that is sent back takes the turn of the whole tree** | Chosen. Wherever its paths lead, nobody else is moving. It needs level 8. |
+
+A move that has the root's turn is kept from that already. One within another directory takes a share of the whole tree first, which any number can have. That costs it one more call, and it now waits for the root's manager too.
+No mover goes ahead without a turn any more. A second try that has stood still for 3 s has lost its turn, and gets `ESTALE` if it is then in somebody's way. So does one whose paths both end with `..` and a name, and both lead elsewhere, since Linux may take its locks with no request.
+
+These are moves a second within a directory, in three runs in turn, with a development build and five nodes on three cores. The host's load was over 200, so they show only that the cost is not large.
+
+| | Before | After |
+|---|---|---|
+| One machine | 204, 192, 138 | 294, 161, 137 |
+| Five, each in its own directory | 573, 519, 447 | 704, 442, 474 |
+| Five in one directory | 113, 115, 231 | 129, 78, 179 |

@@ -12,17 +12,19 @@ use futures::future::Shared;
 use futures::{FutureExt, StreamExt};
 use larkfs_base::{Ino, Level};
 use larkfs_host::Budget;
-use larkfs_meta::{EndMoveTurn, MoveTurnId, Redirect, TakeMoveTurn, Token};
+use larkfs_meta::{EndMoveTurn, MoveTurnId, Redirect, TakeMoveTurn, Token, TurnReach};
 
 use crate::Manager;
 
 /// A turn that is not asked for again within this time may have lost its holder, or the news of its end.
 const SILENCE_MAX: Duration = Duration::from_secs(3);
 const HOLDER_LOOK_INTERVAL: Duration = Duration::from_millis(500);
+const WHOLE_LINE: usize = 1 << 24;
 
 #[derive(Default)]
 pub(crate) struct MoveTurns {
-    lines: RefCell<BTreeMap<Ino, Rc<Budget>>>,
+    /// `None` stands for the whole tree.
+    lines: RefCell<BTreeMap<Option<Ino>, Rc<Budget>>>,
     wanted: RefCell<BTreeMap<MoveTurnId, Wanted>>,
     /// Those that have just been kept through a recall.
     kept: RefCell<BTreeSet<MoveTurnId>>,
@@ -71,11 +73,16 @@ impl Manager {
     fn line_up(self: &Rc<Self>, turn: MoveTurnId) -> Wanted {
         let mut lines = self.move_turns.lines.borrow_mut();
         lines.retain(|_, line| Rc::strong_count(line) > 1 || line.in_use() > 0);
-        let line = lines.entry(turn.dir).or_insert_with(|| Rc::new(Budget::new(1))).clone();
+        let (of, share) = match turn.reach {
+            TurnReach::Directory => (Some(turn.dir), WHOLE_LINE),
+            TurnReach::PartOfTree => (None, 1),
+            TurnReach::WholeTree => (None, WHOLE_LINE),
+        };
+        let line = lines.entry(of).or_insert_with(|| Rc::new(Budget::new(WHOLE_LINE))).clone();
         let ((waiting, come), (renewals, mut renewed)) = (oneshot::channel(), mpsc::unbounded());
         let manager = self.clone();
         self.spawn(async move {
-            let (_permit, host) = (line.take(1).await, manager.host());
+            let (_permit, host) = (line.take(share).await, manager.host());
             drop(waiting);
             let mut heard_at = host.now();
             while host.now() - heard_at < SILENCE_MAX || manager.is_move_turn_kept(turn).await {

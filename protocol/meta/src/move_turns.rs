@@ -2,6 +2,7 @@
 //!
 //! A turn is advice. No change needs one, and a manager keeps them only in memory.
 
+use larkfs_base::codec::Since;
 use larkfs_base::{Ino, NodeId};
 use larkfs_host::rpc::{Method, Request, Service};
 use serde::{Deserialize, Serialize};
@@ -14,6 +15,18 @@ pub struct MoveTurnId {
     pub dir: Ino,
     pub node: NodeId,
     pub number: u64,
+    #[serde(default, with = "Since::<8>")]
+    pub reach: TurnReach,
+}
+
+/// Besides each directory's line, the root's manager keeps one for the whole tree.
+#[derive(Debug, Clone, Copy, Default, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
+pub enum TurnReach {
+    #[default]
+    Directory,
+    /// Any number of movers can have this at once.
+    PartOfTree,
+    WholeTree,
 }
 
 /// It is answered when the turn has come. Its holder repeats it to keep the turn.

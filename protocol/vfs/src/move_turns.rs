@@ -3,6 +3,7 @@
 //! A `rename` has its kernel's locks until the other kernels have followed it, and they need their own locks for that. So
 //! movers take **turns** at the directories that they lock. One that is in the way of another's move while it waits is **sent
 //! back** with `ESTALE`. Linux then lets go of the locks and begins again, and that second try waits at a gate.
+//! Its paths may lead to other directories by then, and there is no third try. So it waits for the turn of the whole tree.
 
 use std::cell::RefCell;
 use std::collections::BTreeMap;
@@ -33,14 +34,24 @@ struct Mover {
     from: Place,
     to: Place,
     turn: Option<MoveTurn>,
+    /// Before level 8, the turn is only that of the first try's directories.
+    is_turn_whole: bool,
     sent_at: Instant,
     was_refused: bool,
+    /// It has looked up the name of its source, which `rename` does under its locks.
+    may_have_locks: bool,
+}
+
+impl Mover {
+    fn has_gate_at(&self, dir: Vnode) -> bool {
+        [self.from.dir, self.to.dir].contains(&dir)
+    }
 }
 
 impl SentBack {
     /// Whether the directory's gate must stay shut.
     pub fn is_expected_in(&self, dir: Vnode) -> bool {
-        self.0.borrow().values().any(|it| it.from.dir == dir && it.turn.is_some())
+        self.0.borrow().values().any(|it| it.has_gate_at(dir) && it.turn.is_some())
     }
 
     /// Whether its first try has found a victim under this name that had moved (see `renames`).
@@ -53,6 +64,12 @@ impl SentBack {
             .borrow()
             .get(&thread)
             .is_some_and(|it| (it.to.dir.ino(), &it.to.name) == (place.dir.ino(), &place.name))
+    }
+
+    pub fn note_lookup(&self, thread: u32, place: &Place) {
+        if let Some(mover) = self.0.borrow_mut().get_mut(&thread) {
+            mover.may_have_locks |= place.name == mover.from.name;
+        }
     }
 
     /// The second try ends here, unless this is its new name.
@@ -76,11 +93,12 @@ impl Vfs {
         // The root's turn also stands for the kernel's one lock on all moves between directories.
         let dirs =
             [from.dir.ino(), to.dir.ino()].into_iter().chain((from.dir != to.dir).then_some(Ino::ROOT));
-        let earlier = earlier
-            .filter(|it| [it.from.dir, it.to.dir].map(Vnode::ino) == [from.dir, to.dir].map(Vnode::ino));
+        let may_go_ahead = earlier.as_ref().is_some_and(|it| !it.is_turn_whole);
+        let earlier = earlier.filter(|it| {
+            it.is_turn_whole || [it.from.dir, it.to.dir].map(Vnode::ino) == [from.dir, to.dir].map(Vnode::ino)
+        });
         let turn = earlier.and_then(|it| it.turn).unwrap_or_else(|| self.client.take_move_turn(dirs));
-        // Linux tries again only once, so a second try goes ahead (N321).
-        let gives_way = self.is_in_the_way_before(&turn).await && is_first_try;
+        let gives_way = self.is_in_the_way_before(&turn).await && !may_go_ahead;
         let outcome = if gives_way { Err(Error::STALE) } else { change.await };
         if is_first_try && matches!(outcome, Err(Error::STALE)) {
             self.send_back(origin, (from, to), turn, !gives_way);
@@ -99,11 +117,22 @@ impl Vfs {
     }
 
     fn send_back(&self, origin: Origin, (from, to): (&Place, &Place), turn: MoveTurn, was_refused: bool) {
+        let whole =
+            self.client.take_every_move_turn().filter(|_| !larkfs_base::planted("second-tries-lack-a-turn"));
+        let (is_turn_whole, turn) = (whole.is_some(), whole.unwrap_or(turn));
         let (vfs, come, sent_at) = (self.shared(), turn.come(), self.host.now());
         let thread = origin.thread;
-        let mover = Mover { from: from.clone(), to: to.clone(), turn: Some(turn), sent_at, was_refused };
+        let mover = Mover {
+            from: from.clone(),
+            to: to.clone(),
+            turn: Some(turn),
+            is_turn_whole,
+            sent_at,
+            was_refused,
+            may_have_locks: false,
+        };
         self.sent_back.0.borrow_mut().insert(thread, mover);
-        self.gates.shut(from.dir..=from.dir);
+        [from.dir, to.dir].into_iter().for_each(|dir| self.gates.shut(dir..=dir));
         self.host.spawn(async move {
             come.await;
             let all = &vfs.sent_back.0;
@@ -119,18 +148,22 @@ impl Vfs {
                     vfs.host.sleep(RETURN_LOOK_INTERVAL).await;
                 }
             };
-            let _or_it_has_failed = vfs.host.timeout(RETURN_TIME_MAX, second_try).await;
+            let has_left = vfs.host.timeout(RETURN_TIME_MAX, second_try).await.is_ok();
             all.borrow_mut().get_mut(&thread).filter(|it| it.sent_at == sent_at).map(|it| it.turn.take());
-            // It may only be slow, and must not be sent back twice.
-            vfs.host.sleep(3 * RETURN_TIME_MAX).await;
+            // It may only be slow, and then needs to find its victim as it left it.
+            if !has_left {
+                vfs.host.sleep(3 * RETURN_TIME_MAX).await;
+            }
             all.borrow_mut().retain(|&of, it| (of, it.sent_at) != (thread, sent_at));
         });
     }
 
-    /// For a request that may be the first of a second try, whose caller then has no lock.
-    pub(crate) async fn await_turn(&self, origin: Origin) {
-        let come =
-            self.sent_back.0.borrow().get(&origin.thread).and_then(|it| Some(it.turn.as_ref()?.come()));
+    /// For a request that may be the first of a second try, whose caller then has no lock. Only if both of its paths end with
+    /// `..` and a name, and lead elsewhere by now, can it get to its locks with no request. It must not wait here then.
+    pub(crate) async fn await_turn(&self, origin: Origin, at: Vnode) {
+        let come = (self.sent_back.0.borrow().get(&origin.thread))
+            .filter(|it| !it.may_have_locks || it.has_gate_at(at))
+            .and_then(|it| Some(it.turn.as_ref()?.come()));
         OptionFuture::from(come).await;
     }
 }

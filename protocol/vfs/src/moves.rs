@@ -179,7 +179,7 @@ impl Vfs {
     /// If a walk has failed to move a directory, Linux repeats it only once. So that waits, before it takes any lock. A
     /// `rename` never fails so, since it is given doubles, and it may have the very lock that the move needs.
     pub(crate) async fn await_before_retry(&self, origin: Origin, at: Vnode) {
-        self.await_turn(origin).await;
+        self.await_turn(origin, at).await;
         let Some((dir, parent)) = self.moves.finders.borrow_mut().remove(&origin.thread) else { return };
         // An `rmdir` goes on to check the parent, whose lock it has.
         let has_found_it = at == parent && self.kernel.parent_of(dir).await == Some(parent);

@@ -84,3 +84,29 @@ fn a_turn_outlives_its_manager() {
         assert_eq!([moved(), moved_too()], [Some(true); 2], "{lead_micros}");
     }
 }
+
+/// N321. An exchange sends a mover back, whose path then leads into a directory in which a third machine is moving another.
+#[test]
+fn a_second_try_in_other_directories_waits_for_its_turn_too() {
+    for lead_micros in (0..30_000).step_by(1000) {
+        let (world, [mover, exchanger, third, ..]) = cluster();
+        for dir in ["p", "q", "p/wip", "q/wip", "q/x"] {
+            exchanger.run(async move |it| it.mkdir(dir).await.unwrap());
+        }
+        let enter = |station: &Workstation, dir| station.run(async move |it| it.chdir(dir).await.unwrap());
+        let (in_wip, in_x, in_q) = (enter(&third, "q/wip"), enter(&mover, "q/x"), enter(&third, "q"));
+        let _in_p = enter(&mover, "p/wip");
+        let (program, host) = (exchanger.linux.program(0), third.computer.host());
+        let _exchanged =
+            exchanger.computer.spawn(async move { program.rename("p", "q", RenameMode::Exchange).await });
+        world.run_for(Duration::from_millis(1));
+        let moved = begin_move(&mover, SystemCall::Rename, in_wip, ["p/wip", "final"]);
+        let moved_too = third.computer.spawn(async move {
+            host.sleep(Duration::from_micros(lead_micros)).await;
+            in_q.rename("x", "y", RenameMode::Replace).await.unwrap();
+            in_x.getcwd().is_ok_and(|it| it.ends_with("/y"))
+        });
+        world.run_for(Duration::from_secs(1));
+        assert_eq!([moved(), moved_too.take()], [Some(true); 2], "{lead_micros}");
+    }
+}

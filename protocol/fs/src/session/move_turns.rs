@@ -8,7 +8,7 @@ use futures::FutureExt;
 use futures::channel::oneshot;
 use futures::future::Shared;
 use larkfs_base::{Ino, LeaseId, Level, ShardId};
-use larkfs_meta::{EndMoveTurn, MoveTurnId, Query, TakeMoveTurn, Token};
+use larkfs_meta::{EndMoveTurn, MoveTurnId, Query, TakeMoveTurn, Token, TurnReach};
 
 use super::Session;
 
@@ -42,15 +42,27 @@ impl OwnTurns {
 }
 
 impl Session {
-    /// All nodes ask for the directories in the same order, so no two wait for each other.
+    /// A mover that has the root's turn keeps the whole tree's from all others. Any other needs a part of that.
     pub fn take_move_turn(&self, dirs: BTreeSet<Ino>) -> MoveTurn {
+        let needs_part = !dirs.contains(&Ino::ROOT) && self.view().map().allows(Level(8));
+        let part = needs_part.then_some((Ino::ROOT, TurnReach::PartOfTree));
+        self.line_up(part.into_iter().chain(dirs.into_iter().map(|it| (it, TurnReach::Directory))).collect())
+    }
+
+    pub fn take_every_move_turn(&self) -> Option<MoveTurn> {
+        let lines = [TurnReach::Directory, TurnReach::WholeTree].map(|reach| (Ino::ROOT, reach));
+        self.view().map().allows(Level(8)).then(|| self.line_up(lines.into()))
+    }
+
+    /// All nodes stand in the lines in the same order, so no two wait for each other.
+    fn line_up(&self, lines: Vec<(Ino, TurnReach)>) -> MoveTurn {
         let ((waiting, come), (_wanted, given_up)) = (oneshot::channel(), oneshot::channel());
         let (session, given_up) = (self.clone(), given_up.shared());
         let (node, number) = (self.view().me(), self.0.files.new_handle().0);
         self.host().spawn(async move {
-            for dir in dirs.into_iter().take_while(|_| given_up.clone().now_or_never().is_none()) {
+            for (dir, reach) in lines.into_iter().take_while(|_| given_up.clone().now_or_never().is_none()) {
                 let (has_come, come) = oneshot::channel();
-                let turn = MoveTurnId { dir, node, number };
+                let turn = MoveTurnId { dir, node, number, reach };
                 session.host().spawn(session.clone().hold_move_turn(turn, has_come, given_up.clone()));
                 let _is_only_dropped = come.await;
             }
