@@ -3,7 +3,7 @@
 //! A change waits for the lease of a holder that has died. File browsers and renders keep looking at the very names that
 //! artists keep saving, so one death would hold up many saves. A directory is **watched** once changes there have had to
 //! recall from other nodes on two occasions. What its latest changes have made false is then withheld from all but their
-//! maker, unless a node asks for it again and again.
+//! maker, unless a node asks for it again and again. A file that is saved by truncating it is watched in the same way.
 //!
 //! This is only a policy. Granting or withholding a token is always safe.
 

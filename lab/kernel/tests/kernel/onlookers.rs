@@ -14,6 +14,10 @@ fn save(artist: &Workstation, version: &str) {
     artist.run(async |it| it.rename("shot/draft", "shot/scene", RenameMode::Replace).await.unwrap());
 }
 
+fn save_in_place(artist: &Workstation, version: &str) {
+    artist.save("shot/scene", version);
+}
+
 async fn browse(program: Program) {
     for name in program.list("shot").await.unwrap().iter().filter(|it| !it.starts_with('.')) {
         program.stat(&format!("shot/{name}")).await.unwrap();
@@ -27,7 +31,11 @@ async fn read(program: Program) -> Vec<u8> {
 }
 
 /// How long the save after the silence takes. The silent machine must not see the older scene once it has returned.
-fn time_of_save(has_victim_made_directory: bool, look: impl Fn(&Workstation)) -> Duration {
+fn time_of_save(
+    save: fn(&Workstation, &str),
+    has_victim_made_directory: bool,
+    look: impl Fn(&Workstation),
+) -> Duration {
     let (world, [.., artist, victim]) = cluster();
     (if has_victim_made_directory { &victim } else { &artist })
         .run(async |it| it.mkdir("shot").await.unwrap());
@@ -52,16 +60,21 @@ fn time_of_save(has_victim_made_directory: bool, look: impl Fn(&Workstation)) ->
 
 #[test]
 fn a_save_does_not_wait_for_a_machine_that_had_listed_its_directory() {
-    assert!(time_of_save(false, |it| it.run(browse)) < Duration::from_millis(100));
+    assert!(time_of_save(save, false, |it| it.run(browse)) < Duration::from_millis(100));
+}
+
+#[test]
+fn nor_does_a_save_in_place() {
+    assert!(time_of_save(save_in_place, false, |it| it.run(browse)) < Duration::from_millis(100));
 }
 
 #[test]
 fn nor_for_one_that_had_read_the_scene() {
-    assert!(time_of_save(false, |it| drop(it.run(read))) < Duration::from_millis(100));
+    assert!(time_of_save(save, false, |it| drop(it.run(read))) < Duration::from_millis(100));
 }
 
 #[test]
 fn nor_for_the_lease_of_one_that_had_managed_the_directory() {
-    assert!(time_of_save(true, |_| ()) < Duration::from_secs(1));
-    assert!(time_of_save(true, |it| it.run(browse)) < Duration::from_secs(1));
+    assert!(time_of_save(save, true, |_| ()) < Duration::from_secs(1));
+    assert!(time_of_save(save, true, |it| it.run(browse)) < Duration::from_secs(1));
 }
