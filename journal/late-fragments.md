@@ -40,6 +40,7 @@ Of each run's slowest hundredth, only one or two saves now begin near the death,
 | For the 350 ms until the store counted as silent, every save chose it again and paid the wait. | A store with a put outstanding costs more when a stripe is placed. | Six saves in a row sent 6 copies, and now 1. |
 | Under overload, machines answer unevenly, and copies only add to the load. Twelve nodes on four busy cores sent 40 copies with 570 MB of saves and no death. | The least wait doubles after each copy that its store has beaten, up to 160 ms, and falls by a 32nd with each timely stripe. | With one store in turn 25 ms behind the rest, 200 saves sent 83 copies, and now 10. |
 
+With these, [three peaks in which an artist died](onlookers.md) sent 13, 21 and 20 copies, of which 2, 9 and 4 were needless, and the death added at most 36 ms to any artist.
 A copy is one fragment, so it can never add more than a tenth to a stripe's bytes. A dead store beats no copy, and so does not lengthen the wait.
 
 ## What is left

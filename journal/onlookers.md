@@ -13,6 +13,27 @@ On real nodes, `scripts/bench-saves silent` ran three times in turn with `4048c2
 | A stranger | 38, 35, 26 (316) | 42, 29, 35 (72) |
 | Pack p99, which shows what readers pay | 2,810, 2,783, 2,681 | 3,021, 2,722, 2,852 |
 
+### Saves in place, and an artist's death
+A scene that is saved with `O_TRUNC` changes no name, so a browser still held its attributes, and its save waited for that browser. One save in four of the peak is such. A file whose truncations have had to recall on two occasions is now watched as a directory is.
+By itself, that takes the model's save in place from a lease's wait to under 100 ms (`nor_does_a_save_in_place`). It was not timed alone on real nodes.
+
+With all four changes, the row `silent-writer` ran three times in turn with `08f42743`. Its victim is an artist, and so has a browser.
+
+| | Before | After |
+|---|---|---|
+| The slowest save, ms | 1,951, 1,758, 1,692 | 183, 177, 191 |
+| The most that the death added to an artist's slowest save, ms | 1,775, 1,592, 1,522 | 18, 36, 33 |
+| Save p99, ms | 172, 178, 177 | 167, 155, 170 |
+| A small save as its directory's manager dies, median ms | 1,922, 1,679, 1,712 | 464, 489, 468 |
+| A save's `rename`, mean ms | 8.1, 6.4, 7.4 | 5.3, 4.8, 5.5 |
+| **Showing an artist's directory,** median (p99), ms | 25 (65), 36 (90), 31 (68) | **46 (90), 46 (87), 47 (84)** |
+| **Queries to managers** | 12,346, 14,287, 14,567 | **19,661, 18,471, 19,302** |
+| Recalls | 4,023, 4,039, 4,062 | 3,103, 2,998, 2,981 |
+| Packs read, MB/s | 1,542, 1,534, 1,507 | 1,529, 1,505, 1,505 |
+| Pack p99, ms | 2,579, 2,861, 2,852 | 2,752, 2,718, 3,040 |
+
+So browsers pay about 15 ms for each look, and managers answer a third to a half more queries. Every save of the slowest hundredth now spends most of its time in small calls of `write`, so no cure of a death can bring the p99 to its target of 130 ms.
+
 ## The problem
 A change first recalls the tokens that it makes false, and waits for the lease of a holder that has died. So a save waited 1.9 s if the dead machine had merely listed its directory, or read the scene.
 That does not shrink as the cluster grows, and the peak's p99 hid it: a death holds up one save of each artist, among a thousand.
@@ -55,5 +76,6 @@ The suites `fs`, `kernel`, `simulated` and `mount` passed with it, and so did 16
 - One walk in 32 asked at first, which broke the test that a hundred opens in a busy directory ask nothing.
 
 ## What is left
-- **The first two saves** in a directory that has been quiet for 20 minutes still wait. So does a save over a scene that the dead node had open, or had asked about in a burst. Saves in place were not timed apart.
+- **The first two saves** in a directory that has been quiet for 20 minutes still wait. So does a save over a scene that the dead node had open, or had asked about in a burst. So does a save in place over a scene that it had read, and any overwrite that does not truncate.
+- A browser that is slow, and not dead, lacks the same tokens. That has not been timed, and nor has repair after a death among hundreds of nodes.
 - **A dead manager** has [an entry of its own](residents.md).

@@ -29,6 +29,7 @@ The costs are counted, and not timed:
 ## What is left
 - **The target of 300 ms is missed.** What remains is finding the manager silent. By the constants, a client complains at its second probe, after 140 ms. The replicas then need 350 ms of their own, and the election and the client's next try take the rest.
   To give up on a leader after one missed probe would come to about 350 ms, since the client's own call lasts that long. It would also depose any manager that stalls for 140 ms. That was not tried.
+  Replicas that all probed at once on a complaint would save about 100 ms, by the same constants. To reach 300, the client must also complain sooner and be told of the successor, and a manager could then stall for only 230 ms, where it now may for 420.
 - A file that the resident has read since its last save still waits for the lease. To give back its tokens records no disclaimer.
 - The first change to a directory in a manager's term, and a second death on the roll, wait as before.
 - No forced test has two failovers in a row. The simulator's random faults are all that check the third rule.
