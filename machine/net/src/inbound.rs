@@ -7,6 +7,7 @@ use larkfs_base::codec::{self, Malformed};
 use larkfs_host::{Class, Message};
 use mio::net::TcpStream;
 
+use crate::is_long_chunk;
 use crate::keys::Key;
 use crate::record::{self, Cipher, Frame, Hello};
 
@@ -64,6 +65,12 @@ impl Inbound {
         }
         self.partial = scratch[start..end].to_vec();
         Ok(if end == scratch.len() { Progress::Filled } else { Progress::Drained })
+    }
+
+    pub(crate) fn awaits_only_long_chunks(&self) -> bool {
+        Class::ALL.into_iter().all(|class| {
+            self.assembler.0[class as usize].as_ref().is_none_or(|it| is_long_chunk(class, it.body_bytes))
+        })
     }
 
     /// No message that has begun can be whole before this much more has come.

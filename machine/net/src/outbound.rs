@@ -14,7 +14,7 @@ use mio::{Interest, Registry, Token};
 use crate::handshake::{ANSWER_BYTES, HandshakeError, Opened, cut_short};
 use crate::keys::Key;
 use crate::record::{Cipher, Frame, Hello, RECORD_BYTES};
-use crate::{Boot, Channel, Local, gate, shares, socket};
+use crate::{Boot, Channel, Local, gate, is_long_chunk, shares, socket};
 
 /// The kernel would wait a second before repeating a lost SYN, and then ever longer.
 const REDIAL_PAUSE_MIN: Duration = Duration::from_millis(100);
@@ -35,6 +35,7 @@ pub(crate) struct Outbound {
     queued_bytes: usize,
     /// Sealed, but refused by the socket for now.
     unsent: Vec<u8>,
+    is_set_for_long_chunks: bool,
 }
 
 enum Stage {
@@ -115,6 +116,7 @@ impl Outbound {
             queues: Default::default(),
             queued_bytes: 0,
             unsent: Vec::new(),
+            is_set_for_long_chunks: false,
         })
     }
 
@@ -203,6 +205,10 @@ impl Outbound {
     pub(crate) fn send(&mut self, class: Class, quantum: usize, out: &mut Vec<u8>) -> io::Result<usize> {
         let Stage::Open { cipher, .. } = &mut self.stage else { return Ok(0) };
         let queue = &mut self.queues[class as usize];
+        let is_long = queue.front().is_some_and(|next| is_long_chunk(class, next.parcel.message.body.len()));
+        if std::mem::replace(&mut self.is_set_for_long_chunks, is_long) != is_long {
+            socket::limit_unsent(&self.stream, is_long);
+        }
         out.clear();
         while out.len() < quantum && !queue.is_empty() {
             let end = quantum.min(out.len() + RECORD_BYTES);
