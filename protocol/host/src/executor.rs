@@ -239,12 +239,25 @@ impl Host {
             drop(sender.send(result));
         };
         self.0.machine.run_blocking(lane, Box::new(job));
-        async move {
-            match receiver.await {
-                Ok(result) => result,
-                // A machine drops jobs only when it is going down.
-                Err(oneshot::Canceled) => std::future::pending().await,
-            }
-        }
+        outcome(receiver)
+    }
+
+    /// For work that is too short to be worth waking a thread. See [`Machine::run_aside`].
+    pub fn aside<T, F>(&self, work: F) -> impl Future<Output = T> + use<T, F>
+    where
+        T: Send + 'static,
+        F: FnOnce() -> T + Send + 'static,
+    {
+        let (sender, receiver) = oneshot::channel();
+        self.0.machine.run_aside(Box::new(move || drop(sender.send(work()))));
+        outcome(receiver)
+    }
+}
+
+async fn outcome<T>(receiver: oneshot::Receiver<T>) -> T {
+    match receiver.await {
+        Ok(result) => result,
+        // A machine drops jobs only when it is going down.
+        Err(oneshot::Canceled) => std::future::pending().await,
     }
 }

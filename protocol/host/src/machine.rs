@@ -133,6 +133,11 @@ pub trait Machine {
     /// Runs `job` away from the logic. Only jobs should touch the disk.
     fn run_blocking(&self, lane: Lane, job: Job);
 
+    /// Runs a computation of well under a millisecond, if it can without keeping other threads from the logic.
+    fn run_aside(&self, job: Job) {
+        job();
+    }
+
     /// The node's data directory.
     fn disk(&self) -> Arc<dyn Disk>;
 
