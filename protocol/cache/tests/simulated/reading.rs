@@ -4,9 +4,10 @@ use std::time::Duration;
 
 use futures::FutureExt;
 use futures::future::try_join_all;
-use larkfs_base::{Bytes, KIB, MIB, Span};
+use larkfs_base::{Bytes, KIB, Level, MIB, Span};
 use larkfs_cache::ReadError;
 use larkfs_host::Class;
+use larkfs_map::ClusterMap;
 
 use crate::studio::Studio;
 
@@ -205,4 +206,24 @@ fn the_cache_gives_memory_back_when_the_machine_is_short_and_never_outgrows_its_
     cache.set_spare_memory(isize::MAX);
     load();
     assert!((28 * MIB..=32 * MIB).contains(&resident()));
+}
+
+#[test]
+fn chunks_grow_with_the_link_and_beyond_512_kib_only_from_level_8() {
+    for (level, megabits, chunk_bytes) in [(8, 400, 64 * KIB), (7, 25_000, 512 * KIB), (8, 25_000, MIB)] {
+        let studio = studio(256 * MIB);
+        studio.set_links(megabits);
+        for node in &studio.nodes {
+            node.view.set_map(ClusterMap { version: 2, level: Level(level), ..(*node.view.map()).clone() });
+        }
+        let (reader, [first, second]) = (&studio.nodes[READER], [64, 8].map(|it| studio.publish(it * MIB)));
+        reader.read(&first, 0..first.len()).unwrap();
+        let before = reader.count("cache_requests");
+        reader.read(&second, 0..MIB).unwrap();
+        assert_eq!(
+            reader.count("cache_requests") - before,
+            (MIB / chunk_bytes) as u64,
+            "{level}, {megabits}"
+        );
+    }
 }
