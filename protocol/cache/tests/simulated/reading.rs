@@ -7,7 +7,7 @@ use futures::future::try_join_all;
 use larkfs_base::{Bytes, KIB, Level, MIB, Span};
 use larkfs_cache::ReadError;
 use larkfs_host::Class;
-use larkfs_map::ClusterMap;
+use larkfs_map::Edit;
 
 use crate::studio::Studio;
 
@@ -213,9 +213,7 @@ fn chunks_grow_with_the_link_and_beyond_512_kib_only_from_level_8() {
     for (level, megabits, chunk_bytes) in [(8, 400, 64 * KIB), (7, 25_000, 512 * KIB), (8, 25_000, MIB)] {
         let studio = studio(256 * MIB);
         studio.set_links(megabits);
-        for node in &studio.nodes {
-            node.view.set_map(ClusterMap { version: 2, level: Level(level), ..(*node.view.map()).clone() });
-        }
+        studio.edit_map(0..studio.nodes.len(), &Edit::Level(Level(level)));
         let (reader, [first, second]) = (&studio.nodes[READER], [64, 8].map(|it| studio.publish(it * MIB)));
         reader.read(&first, 0..first.len()).unwrap();
         let before = reader.count("cache_requests");
