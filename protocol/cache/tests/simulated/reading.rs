@@ -208,20 +208,23 @@ fn the_cache_gives_memory_back_when_the_machine_is_short_and_never_outgrows_its_
     assert!((28 * MIB..=32 * MIB).contains(&resident()));
 }
 
+/// How the reader cuts a fragment of 1 MiB, once it has read so much on links of this speed.
+fn chunk_bytes_after(studio: &Studio, megabits: u64, bytes: usize) -> usize {
+    let (reader, file) = (&studio.nodes[READER], studio.publish(bytes));
+    studio.set_links(megabits);
+    reader.read(&file, 0..bytes).unwrap();
+    let span = Span::whole(studio.store_segment(vec![1; 8 * MIB].into())).slice(0, MIB as u32);
+    let (cache, before) = (reader.cache.clone(), reader.count("cache_requests"));
+    reader.computer.run(async move { cache.read(span, Class::Read).await }).unwrap();
+    MIB / (reader.count("cache_requests") - before) as usize
+}
+
 #[test]
-fn chunks_grow_with_the_link_and_beyond_512_kib_only_from_level_8() {
-    for (level, megabits, chunk_bytes) in [(8, 400, 64 * KIB), (7, 25_000, 512 * KIB), (8, 25_000, MIB)] {
-        let studio = studio(256 * MIB);
-        studio.set_links(megabits);
-        studio.edit_map(0..studio.nodes.len(), &Edit::Level(Level(level)));
-        let (reader, [first, second]) = (&studio.nodes[READER], [64, 8].map(|it| studio.publish(it * MIB)));
-        reader.read(&first, 0..first.len()).unwrap();
-        let before = reader.count("cache_requests");
-        reader.read(&second, 0..MIB).unwrap();
-        assert_eq!(
-            reader.count("cache_requests") - before,
-            (MIB / chunk_bytes) as u64,
-            "{level}, {megabits}"
-        );
-    }
+fn chunks_follow_the_link_and_grow_beyond_512_kib_only_from_level_8() {
+    let studio = studio(256 * MIB);
+    assert_eq!(chunk_bytes_after(&studio, 400, 16 * MIB), 64 * KIB);
+    assert_eq!(chunk_bytes_after(&studio, 25_000, 64 * MIB), 512 * KIB);
+    studio.edit_map(0..studio.nodes.len(), &Edit::Level(Level(8)));
+    assert_eq!(chunk_bytes_after(&studio, 25_000, 4 * MIB), MIB);
+    assert!(chunk_bytes_after(&studio, 40, 24 * MIB) <= 128 * KIB);
 }

@@ -106,7 +106,7 @@ impl Studio {
         File { segments, bytes }
     }
 
-    fn store_segment(&self, data: Bytes) -> Segment {
+    pub fn store_segment(&self, data: Bytes) -> Segment {
         let counter = self.segments_made.replace(self.segments_made.get() + 1);
         let segment = Segment {
             id: SegmentId { counter, ..SegmentId::default() },
