@@ -76,3 +76,5 @@ To have both, saves would need precedence on the processors, as they have on the
 ## What is left
 On 32 cores a GB's 5.3 s are 1.2 for receiving, 1.0 for the mount's threads, 0.6 each for sending, for jobs and for control messages, and the rest mostly the benchmark's. A stream of large reads costs 2.4 in all.
 So we expect the rest of the gap in small calls and in saves, and not in chunks.
+
+**Not yet checked:** the simulator's seeds, a real cluster of mixed versions, faults on real nodes, and any real run since the limit of 16 times was added.
