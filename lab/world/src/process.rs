@@ -200,7 +200,7 @@ impl Machine for Simulated {
             return;
         }
         let usual = match lane {
-            Lane::Compute => COMPUTE_TIME,
+            Lane::Parity | Lane::Compute => COMPUTE_TIME,
             Lane::MetadataRead => self.hardware.metadata_read_latency.get(),
             _ => self.hardware.disk_latency.get(),
         };

@@ -95,7 +95,7 @@ impl Hardware {
         let hang = self.sickness.borrow().hang;
         match (hang, lane) {
             (None, _)
-            | (_, Lane::Compute)
+            | (_, Lane::Parity | Lane::Compute)
             | (Some(DiskHang::Writes), Lane::FragmentRead | Lane::MetadataRead) => {
                 self.input(core, boot, Input::Job(job))
             }

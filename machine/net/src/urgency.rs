@@ -76,3 +76,21 @@ fn schedule(thread: Option<Pid>, nice: i32, slice_nanos: u64) -> bool {
     // SAFETY: the kernel only reads `wanted`, which states its own size.
     unsafe { libc::syscall(libc::SYS_sched_setattr, Pid::as_raw(thread), &raw const wanted, 0) == 0 }
 }
+
+/// The switch is a nice value.
+pub fn trial_favour(name: &str) {
+    thread_local! { static NOW: Cell<(Option<i64>, Option<i64>)> = const { Cell::new((None, None)) }; }
+    let wanted = crate::trial::switch(name);
+    let both = (wanted, crate::trial::switch("NOSLICE"));
+    if NOW.replace(both) != both {
+        schedule(
+            None,
+            wanted.unwrap_or(0) as i32,
+            if wanted.is_some_and(|it| it <= 0) && crate::trial::switch("NOSLICE").is_none() {
+                SLICE_NANOS
+            } else {
+                0
+            },
+        );
+    }
+}

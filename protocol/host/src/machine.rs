@@ -72,7 +72,9 @@ pub enum Lane {
     Upkeep,
     FragmentWrite,
     FragmentRead,
-    /// Parity and checksums of bulk bytes.
+    /// The parity and checksums of a segment that is being saved.
+    Parity,
+    /// Other work on bulk bytes, such as rebuilding them, or copying them to a program.
     Compute,
     /// Keeping the bytes of waiting writes on a local disk.
     Spill,
