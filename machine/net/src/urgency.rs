@@ -1,9 +1,12 @@
-//! Keeping a lease on a machine whose processors are all taken.
+//! Keeping a lease, and saving ahead of reading, on a machine whose processors are all taken.
 //!
 //! A fair scheduler gives a thread one share among all that want to run. Beside a few hundred others that is
 //! less than a seat of the council needs, and each wake-up waits for most of them. So the threads that
-//! leases and commits depend on, which do little, ask to go first. No others may: an ordinary thread that holds a lock
-//! would then wait so long for its turn that these would stall behind it.
+//! leases and commits depend on, which do little, are **hastened**. No others may be: an ordinary thread that holds
+//! a lock would then wait so long for its turn that these would stall behind it.
+//!
+//! Readers take all the time that they can get, so the threads that a save passes through are **favoured**, which is far
+//! weaker (journal/saves-before-reads.md).
 
 use std::cell::Cell;
 
@@ -13,12 +16,15 @@ use rustix::process::{Pid, getpriority_process};
 const NICE: i32 = -15;
 /// Three times as much again, for the thread of datagrams: on a seat it needs a tenth of a core whatever else is urgent.
 const NICE_FOR_LEASES: i32 = -20;
+/// Worth three ordinary threads.
+const NICE_FOR_SAVES: i32 = -5;
 /// A short slice brings a thread's turn forward without enlarging its share. Since Linux 6.12.
 const SLICE_NANOS: u64 = 300_000;
 const USUAL_SLICE: u64 = 0;
 
 thread_local! {
     static IS_HASTENED: Cell<bool> = const { Cell::new(false) };
+    static WANTS_FAVOUR: Cell<bool> = const { Cell::new(false) };
 }
 
 pub fn is_this_thread_hastened() -> bool {
@@ -43,6 +49,22 @@ impl Drop for Loan {
     fn drop(&mut self) {
         let _may_have_ended = schedule(Some(self.thread), self.own_nice, USUAL_SLICE);
     }
+}
+
+/// It costs nothing unless the wish has changed. A thread whose priority the operator has chosen stays as it is, and so does
+/// one that may not raise it.
+pub fn favour_this_thread(is_wanted: bool) {
+    if WANTS_FAVOUR.get() == is_wanted {
+        return;
+    }
+    let (from, to) = if is_wanted { (0, NICE_FOR_SAVES) } else { (NICE_FOR_SAVES, 0) };
+    match getpriority_process(None) {
+        // It has a loan, which must not end early. The next call tries again.
+        Ok(NICE) => return,
+        Ok(nice) if nice == from => _ = schedule(None, to, USUAL_SLICE),
+        _ => {}
+    }
+    WANTS_FAVOUR.set(is_wanted);
 }
 
 /// Without the right to raise its priority, the thread only asks for short slices.
@@ -77,20 +99,35 @@ fn schedule(thread: Option<Pid>, nice: i32, slice_nanos: u64) -> bool {
     unsafe { libc::syscall(libc::SYS_sched_setattr, Pid::as_raw(thread), &raw const wanted, 0) == 0 }
 }
 
-/// The switch is a nice value.
-pub fn trial_favour(name: &str) {
-    thread_local! { static NOW: Cell<(Option<i64>, Option<i64>)> = const { Cell::new((None, None)) }; }
-    let wanted = crate::trial::switch(name);
-    let both = (wanted, crate::trial::switch("NOSLICE"));
-    if NOW.replace(both) != both {
-        schedule(
-            None,
-            wanted.unwrap_or(0) as i32,
-            if wanted.is_some_and(|it| it <= 0) && crate::trial::switch("NOSLICE").is_none() {
-                SLICE_NANOS
-            } else {
-                0
-            },
-        );
+#[cfg(test)]
+mod tests {
+    use std::thread;
+
+    use rustix::process::setpriority_process;
+    use rustix::thread::gettid;
+
+    use super::*;
+
+    #[test]
+    fn favour_is_not_inherited_and_overrides_neither_a_loan_nor_the_operator() {
+        let nice = || getpriority_process(None).unwrap();
+        if setpriority_process(None, NICE).and_then(|()| setpriority_process(None, 0)).is_err() {
+            return println!("SKIPPED favouring a thread, which needs root");
+        }
+        favour_this_thread(true);
+        assert_eq!((nice(), thread::spawn(nice).join().unwrap()), (NICE_FOR_SAVES, 0));
+
+        let loan = Loan::to(gettid());
+        favour_this_thread(false);
+        assert_eq!(nice(), NICE);
+        drop(loan);
+        favour_this_thread(false);
+        assert_eq!(nice(), 0);
+
+        setpriority_process(None, 3).unwrap();
+        for is_wanted in [true, false] {
+            favour_this_thread(is_wanted);
+            assert_eq!(nice(), 3);
+        }
     }
 }
