@@ -184,6 +184,7 @@ Its code has been deleted. These entries still say much about Linux.
 - [cache.md](cache.md): Readers pass hot blocks to one another by referrals and rosters. Hashed homes, and following one reader, were built and lost.
 - [cache-memory.md](cache-memory.md): Later peaks were slower than the first until serving a block to others stopped protecting it in the cache.
 - [long-chunks.md](long-chunks.md): Chunks follow the link and not the processors, and a fast stream gets several receiving threads. A wider window cost saves too much.
+- [saves-before-reads.md](saves-before-reads.md): On full processors, the threads that carry a save are worth three that read. Short slices alone gained nothing.
 - [packs.md](packs.md): Read-ahead now crosses files that are read in no order. The gain on real nodes is small, and packs still miss their targets.
 
 ## Scale

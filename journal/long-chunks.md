@@ -61,7 +61,7 @@ They cost the stream's nodes up to a tenth more processor time.
 The limit is now the program's own thread, which spends 0.35 s a GB on the kernel's pages. A direct read waits for each copy, which takes 0.26.
 
 ## 4. A window that widens while the link is idle (not kept)
-It grows by a fifth for each 20 ms in which the link is under 75% full. It is in the commit "Try a wider window and longer flushes, behind switches". Wire time is 1.6 s.
+It grows by a fifth for each 20 ms in which the link is under 75% full. It is in `c0cfef58`. Wire time is 1.6 s.
 
 | At 1 Gbit/s | Pack p99, s | Save p99, ms |
 |---|---|---|

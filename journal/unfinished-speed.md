@@ -7,6 +7,5 @@ To go on with one, cherry-pick its commits. Each series has its own journal entr
 
 | Change | Commits | Its own gain | What it lacks |
 |---|---|---|---|
-| Chunks by the link's speed, several receivers, checksums outside the lock | `011a58b6` to `c9358495`; trials in `d815ae16` | One stream: 1,608 to 2,475 MB/s. An overloaded peak: 7.5–9.5 to 6.7–7.3 s a GB, with a tenth less saved. A wider window raised the save p99 by 25 to 55%, and was rejected. | Seeds, faults and mixed versions. It was measured on the load that it was tuned on. |
 | A shared log's last page is evicted first (N182) | `869582ba` | In the model, 228–502 appends in 10 s to about 660. | Real cases. |
 | Ten shards share their replicas; status counts the spare machines | `322bbf3a` to `514406e6`; a coder for four parities in `4ab02274` | With 2% of 2,000 stores off, some shard has no majority in 5.5% of draws, where it was 43%. Data is no more available than before. | Seeds with faults, and an upgrade. |
