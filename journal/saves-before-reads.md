@@ -16,7 +16,7 @@ The errors are standard errors over 6 to 14 rounds. The switches are in the comm
 | Calls of 1 MiB; before, a save took 569 ms | A save's mean | Its p90, ms (817 before) | Read |
 |---|---|---|---|
 | Long chunks alone | +14 ± 10% | 888 | +15 ± 9% |
-| And nice -5 for parity, fragment writes, the sender while it has saves, and the mount while it takes writes | -25 ± 13% | 632 | -1 ± 6% |
+| **And nice -5 for parity, fragment writes, the sender while it has saves, and the mount while it takes writes** (kept) | **-25 ± 13%** | 632 | -1 ± 6% |
 | The same, with slices of 0.3 ms | -22 ± 9% | 578 | +11 ± 9% |
 | That, and nice -5 for the two threads that receive | -37 ± 14% | 539 | +9 ± 8% |
 | That, and those two send no bulk bytes themselves | -31 ± 11% | 659 | +17 ± 5% |
@@ -28,18 +28,23 @@ In another set, the lanes and the sender without the mount gave -8 ± 10%, and w
 |---|---|---|---|
 | Long chunks alone | -3 ± 13% | 1,446 | +4 ± 4% |
 | Nice -5 for all but the mount | -28 ± 14% | 1,140 | +10 ± 4% |
-| **Nice -5 for all** (kept) | **-60 ± 12%** | 521 | +9 ± 4% |
+| Nice -5 for all, the receivers too | -60 ± 12% | 521 | +9 ± 4% |
 
 Neither the short slices nor the ban on sending showed a gain, so both were left out.
 
 **Wrong guess: that saves only need to go first, and not to get more.** Short slices with no change of nice value would have taken nothing from anybody. They gave +15 ± 11%, which is no gain.
 
-The receivers cannot know what a connection will bring, so they are always favoured. A connection of its own for saves would tell them, but costs a handshake with each store, and a new level. It was not built.
+**The receivers are left ordinary, although favouring them gave the best saves.** They cannot know what a connection will bring, so they would be favoured for reads too. With that, 120 nodes on four cores collapsed in one peak of two:
+2,419 lapses, 1,483 elections, and a call of 103 s. The other had no lapse, and nor had two peaks with no favour. The host's own load rose during the first, so that is no proof. But nice -10 for the control thread [did the same](scale.md) before.
+The commit "Let saves go ahead of reads on full processors" has that design.
+
+A connection of its own for saves would tell the receivers, but costs a handshake with each store, and a new level. It was not built.
 Lowering the priority of reads was not tried: on a machine that renders on every core, it would starve that machine's own reads.
 
 ## What it costs, and where it does nothing
-- Nice -10 for the control thread once [cost leases](scale.md). That was before the lock's holder got a loan. This is a third of that weight.
-- Receiving now outranks the user's programs, three to one. It is about a fifth of a read's cost, and comes only as fast as ordinary threads use the bytes.
+The figures from here on were taken with the receivers favoured too.
+
+- Storing other machines' saves now outranks the user's programs, three to one.
 - **Between control groups, or sessions under `autogroup`, a nice value means nothing.** With each node in a session of its own, and all programs in one more, saves took 14 ± 6% and 27 ± 8% *longer* than before long chunks, and reads gained 8 and 16%.
   The time went to `write`, where the saving program waits among eight readers that now get more. A window of two chunks in place of three gave +8 ± 5% and +9 ± 5%, which we could not tell from that.
 - Behind a tunnel, below, saves neither gained nor lost: -3 ± 10% and +2 ± 8%.

@@ -5,8 +5,8 @@
 //! leases and commits depend on, which do little, are **hastened**. No others may be: an ordinary thread that holds
 //! a lock would then wait so long for its turn that these would stall behind it.
 //!
-//! Readers take all the time that they can get, so the threads that a save passes through are **favoured**, which is far
-//! weaker (journal/saves-before-reads.md).
+//! Readers take all the time that they can get, so the threads that work on a save's bytes are **favoured**, which is far
+//! weaker. Those that receive are not, since they also run for reads (journal/saves-before-reads.md).
 
 use std::cell::Cell;
 
