@@ -77,4 +77,16 @@ To have both, saves would need precedence on the processors, as they have on the
 On 32 cores a GB's 5.3 s are 1.2 for receiving, 1.0 for the mount's threads, 0.6 each for sending, for jobs and for control messages, and the rest mostly the benchmark's. A stream of large reads costs 2.4 in all.
 So we expect the rest of the gap in small calls and in saves, and not in chunks.
 
-**Not yet checked:** the simulator's seeds, a real cluster of mixed versions, faults on real nodes, and any real run since the limit of 16 times was added.
+That was borne out. Twelve uncapped nodes on four cores of a busy host, with 50 MB saves and packs of 500 MB, cost 5.6 s a GB before and 5.7 after with the usual mix of calls (one run each).
+With saves in calls of 1 MiB they cost 3.3 to 3.7 before, and 2.9 to 3.8 after. Switched within [one running peak](saves-before-reads.md), a GB cost 2 to 10% less.
+In the profile of the mix, clearing new pages takes 13%, the cipher 6%, our copies 3% and checksums 1%. No other function of ours takes 1%.
+
+**Behind a round trip of 2 ms, chunks do not grow at all.** With `scripts/long-wire.c` and links of 2 Gbit/s, a MB took 10.8 requests against 11.5, where a round trip of 1 ms gave 5.0 against 11.7. The studio's machines are that far apart.
+A run of flights includes a round trip, and the least window is too short to hide it, so the link seems to carry under 87 MB/s. That window, trimmed to 192 KiB, probably also explains the studio's 13 MB/s for each render.
+To subtract the quickest flight's time can overestimate a link without bound, and a node on the same machine makes that time nearly nothing. The kernel's least round trip for each connection would do. Neither was built.
+
+At 600 nodes, nearly half of the receiving thread's time is the first touch of the cache's memory, which a virtual machine pays once. Reusing chunks that no peer can be referred to any more would spare that, at the cost of second reads. It was not tried.
+
+## Checks
+Six nodes of `0b44131a` and six of this code read 300 MB, alone and in a crowd, and then with a store's bytes damaged, and through a pause, a cut and a kill. Every byte was right, and requests stayed under 512 KiB on average.
+Twelve nodes of this code did the same with about 800 KiB a request. A drill of five faults, and one of an upgrade, broke no promise.
