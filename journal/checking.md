@@ -1858,4 +1858,4 @@ It now panics only for an errand that was killed with its node, which is what th
 ## Links beside edits
 | Test | Change | Verdict |
 |---|---|---|
-| `links_hold_up_no_machine_that_edits_the_file` | Its edits truncate beside dirty pages, so one seed in 55 meets the limit K52, whose wait is the test's whole 3 s. A round in which a growth was barred now counts without those 3 s, once. Its limit, workload and seeds are as they were. One seed in 100 still fails it for another cause ([inode-lock.md](inode-lock.md#why-that-test-failed-on-one-seed-in-35)). | **Looser,** since a barred round may take 6 s, and accepted as the excuse of a checked limit. The old test demanded less than that limit's own wait, and other rounds keep 3 s. It would have missed bars that became common, so a program may now meet one in only one round. |
+| `links_hold_up_no_machine_that_edits_the_file` | Its edits truncate beside dirty pages, so one seed in 55 meets the limit K52, whose wait is the test's whole 3 s. A round in which a growth was barred now counts without those 3 s, once. Its limit, workload and seeds are as they were. The other cause of its failures was mended in the client ([inode-lock.md](inode-lock.md#why-that-test-failed-on-one-seed-in-35)). | **Looser,** since a barred round may take 6 s, and accepted as the excuse of a checked limit. The old test demanded less than that limit's own wait, and other rounds keep 3 s. It would have missed bars that became common, so a program may now meet one in only one round. |

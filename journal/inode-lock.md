@@ -149,8 +149,8 @@ Of that test's first 210 seeds, four more had a refused fill beside a truncation
 ## Why that test failed on one seed in 35
 Of 528 seeds, 15 failed, in two ways. Links were the cause of neither.
 
-**Five were sums of one timer.** A recall cannot drop a dirty page while a truncation of its own machine stands in line, and Linux does not say whether a page is dirty. So the node waits 250 ms before it lets that truncation go first, and all four machines with it.
-A wait of 50 ms was tried for files that have been stored to (`has_had_stores`). It is not in the product, since the seeds of the simulator have not been run with it. For any other file, a slow drop is more likely a want of cores, and going first can cost a reader elsewhere a page (W10).
+**Five were sums of one timer.** A recall cannot drop a dirty page while a truncation of its own machine stands in line, and Linux does not say whether a page is dirty. So the node waited 250 ms before it let that truncation go first, and all four machines with it.
+A file that has been stored to now waits 50 ms. For any other, a slow drop is more likely a want of cores, and going first can cost a reader elsewhere a page (W10).
 
 | Wait | Seeds | Edits in 10 s | Median of the longest rounds | Longest with no bar | With a bar |
 |---|---|---|---|---|---|

@@ -76,6 +76,7 @@ impl Writer {
             let users = check_mappers()?;
             host.charge(Work::Bytes(stores.bytes()));
             file.has_had_pages.set(true);
+            file.has_had_stores.set(true);
             self.buffer_data(&file, None, users, Edit::Stores(stores), room, Revocation::Nothing);
             if !self.session.covers_pages(&file) {
                 file.tenure.strand();
