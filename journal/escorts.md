@@ -43,6 +43,20 @@ That costs nothing for each call, and `SCHED_RESET_ON_FORK` keeps it from being 
 
 Pack p99 was 2.5 to 2.7 s without, and 2.6 to 2.9 s with. The last row is left to the priorities of the node's own threads.
 
+## On the published benchmark
+`scripts/bench-saves`, with the peak cut to 12 s, and three runs in turn. `56bb9924` also has the cures for a death, so the first two rows are not the escorts' gain alone. The cores waited 49, 7 and 20 s for their host in the older build's runs, and 43, 5 and 2 s in the newer's.
+
+| In ms | `4048c2be` | `56bb9924` | Target |
+|---|---|---|---|
+| `killed-writer`: p50 | 136, 112, 125 | 94, 86, 86 | |
+| Its p99 | 343, 182, 288 | 147, 123, 129 | 90 |
+| Its slowest save | 1,969, 203, 2,169 | 164, 146, **1,790** | |
+| `calm` for 4 s with `--disk 3 1000`: p50, and p99 | | 95, 92, 93; 124, 125, 128 | |
+| `lone`, in 4 KiB calls | | 383, 309, 349 | 80 |
+| `lone-busy`, likewise | | 455, 414, 596 | 200 |
+
+All three targets are missed. The save of 1,790 ms waited in its create just after the death, and was not traced. Every other one of the slowest saves spent most of its time in `write`.
+
 ## What it costs
 - **A user's thread is real-time while it writes.** If it went on to compute, it would keep its core from the reader, which ends loans. So a watch of a higher priority looks every 500 µs while there is an escort.
   A thread that writes without a break can take most of one core, much as it could at nice -10.
