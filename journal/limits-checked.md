@@ -53,3 +53,12 @@ Another model, which wrote none of the product either, judged these as they were
 | W13, for a lookup of the old name | [No answer keeps the dentry and is true](bugs/W13-old-paths.md#two-limits). | **It holds.** "Still there" would be true of a call that began before the move, but the node cannot tell that request from one that began after it. Judged by reasoning, and `d_splice_alias` of 6.12. |
 | W13, for a mover that returns from an absence | Each kernel needs its own `rename` answered before it can follow the other's. | **It holds.** `__d_unalias` only tries the lock that a `rename` keeps until it is answered. No test forces the case. |
 | W19, for a copy under another name | Each of its calls is answered rightly. | **No bug.** P7 is about the file, and the copy has all that was written to it. |
+
+## A fourth reading
+A further model that wrote none of the product read these against `mm/filemap.c`, an older `fs/fuse/file.c`, and the source of 0b44131a.
+
+| Id | The argument | Verdict |
+|---|---|---|
+| N375 | [Linux drops a later page's error](bugs/N375-a-read-ended-short.md). | **It holds.** `filemap_read` returns what it has copied, and `fuse_short_read` runs only for a reply with no error, so no end of the file is made up. A node that starts on an empty disk [does it too](promise-checks.md#finds). |
+| N301 | [A manager of 0b44131a frees segments without asking](resizers-that-outlast-a-node.md). | **It holds** while such a node can become the manager. That release does take a note that it cannot decode for an empty cell, so the other half was rightly cured. |
+| N314 | [Neither kernel's size can rise before its own append is answered](inode-lock.md). | **It holds in part.** Of two such appends, one must be answered first, since `fuse_perform_write` raises the size only at its end. The node also gives up beside another machine's plain save, where there is no circle. That is a choice, which spares a message. |

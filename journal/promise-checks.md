@@ -771,3 +771,68 @@ Seed 110405, with every kind of fault, had two finds. Neither could be traced, b
 - **N374, a loss.** Node 1 began to save 55,184 bytes over `frames/trunc11` at 3.084 s, within a fault of the kind `requeue` that lasted from 3.04 to 6.93 s. Its program was killed at 3.697 s. Node 3 saved 32,768 bytes there from 6.725 to 6.740 s, with success.
   A snapshot at 10.0 s had the killed program's version, and so had a `stat` on node 0 at 13.7 s. P7 forbids that.
 - **N375.** A `read` from 21,280 of a file of 46,552 bytes ended at 32,768, on a node that had been struck 25 ms before.
+
+## Small calls, crowds and silent deaths, from 4048c2be to 42c71fc9
+A model that wrote none of the product extended [the last recorder](#a-studios-load-from-edfbd391-to-79fd2be7). Neither it nor its checker shares code with larkfs.
+
+- **Faults.** Each node's disk is an ext4 of its own, which drops all that was not synced when its machine loses power. Most deaths reset no connection. Others are crashes, restarts, pauses, cuts, killed jobs, empty and old disks, and two at once.
+- **Saves** come in calls of 1 to 13 KB, also scattered, appended, or with headers that are filled in later. Some have 5 to 50 MB. Other programs list, read and map them meanwhile, on the same machine and on others.
+- **Crowds** load packs of 64 to 96 MiB, and look up 2,000 small files of which 50 keep changing.
+- **Aimed at [residents](residents.md):** a machine first looks at directories that it has made, and that another keeps saving in, just as it is cut off.
+
+Clusters had 6 or 13 nodes on three cores, and mostly debug builds. The earlier runs were mostly two at a time, on a host whose load reached 300. Five of them had twins on. The later ones ran singly, mostly beside the project's tests.
+
+| | 4048c2be, and work before it came in | 04969db8 | 42c71fc9 |
+|---|---|---|---|
+| Seeds | 45001 to 45404 | 45500 to 45505 | 45600 to 45603 |
+| Runs, and upgrades among them | 48, and 9 | 6, and 2 | 4, and 1 |
+| Calls, and faults | 2,296,929, and 655 | 446,350, and 81 | 478,105, and 55 |
+| Confirmed saves: all, in small calls, of 5 MB or more | 65,908; 20,630; 347 | 11,782; 3,108; 65 | 8,939; 1,999; 80 |
+| Confirmed appends | 44,720 | 8,253 | 6,360 |
+| Saved data lost, and wrong bytes | None | None | None |
+| Errors on healthy nodes | One move, refused by the old default mount (B9) | None | None |
+| Hangs | Two, with twins on | None | None |
+| Runs in which a healthy node waited over 5 s | 14 | 0 | 0 |
+| Longest call on a healthy node | 35.2 s | 4.7 s | 3.3 s |
+
+With all disks rolled back (seed 45003), the checker reported 133 losses and 201 wrong answers.
+
+| Promise | What was judged |
+|---|---|
+| P1, P2 | Every confirmed save and append, on all machines at the end, and again with two stores off. |
+| P3, P4, P5 | Each `read`, load, `sendfile`, copy, `stat` and listing, against the saves that had returned. A draft must be a prefix of what was written. |
+| P6, P7 | Tiles of one file from several machines, shared logs, and the saves of killed jobs. |
+| P8, P10, P11 | Renames, links to versions, moved directories, replaced files that stay open, and a count under a lock. |
+| P13, P14 | Snapshots, restores and backups. |
+| P15, P16, P18, P20, P22 | Errors and hangs, `ok` after healing, and disks that are 86% full. |
+| P17 | Only its 5 s. |
+| P23 | Upgrades from both mounts of 0b44131a, one machine at a time. |
+
+Not judged: throughput and 1/N, the 500 ms of P17, the scrub, `O_DIRECT`, holes, rights (P9), databases (P12), quotas, turns and drains (P19), lost data (P21), zones, Samba, slow links, and other kernels.
+
+### Finds
+| Find | Outcome |
+|---|---|
+| N450. An import took a name from a copy, and so did not compare it. It ended with status 0 and old bytes. | Fixed. |
+| N451. The holder of one lost lock could open and map a file that another job had locked. | Fixed. |
+| With [twins](twins.md) on, programs hung in `exit` for good after a node had died with its keeper. That was so in two runs of four. | Fixed before twins came in. One run since had no hang. |
+| A `read` ended with a page when its node came back on an empty disk, and replaced the mount. | It is the limit N375, although the keeper was alive. The checker now excuses a short count only if it ends with a page, its node has just been struck, and the next call gives `ENOTCONN`. |
+| [Escorts](escorts.md) never began for a writer with other ids than the node's, if that lacked `CAP_SYS_RESOURCE`. | Open, and only a loss of speed. `/proc` has the same limit, and needs no right. With equal ids, 16 writers of 16 had their own priority back after a kill, restart, pause or stop. |
+| 64 KB that were saved in place in calls of 1,000 bytes took 10 s, while renders on five machines kept reading them. One copy of 256 KiB from a mapping waited 12 s, for the whole of such a save. | Open, and not traced. It was seen at 4048c2be on overloaded cores. Readers went on between the writes, so each write probably pays for a recall. |
+
+**The long waits of the earlier runs prove little either way.** The longest came as the whole host stood still. Others, of up to 13 s, were moves of directories, the shared log, and files that were being saved in place, often across two faults. None was traced (K56, H26).
+
+**The recorder had two faults of its own.** It left a killed job's child alive, and let a dead machine's jobs outlive its mount. Those explain the sightings of [N374](bugs/N374-a-killed-job-behind-a-live-one.md) and N375.
+Two runs that kept both faults showed neither, so random runs were the wrong tool. A forced case showed each at once.
+
+### An import, from the manual alone
+Four runs brought in trees of 3,500 to 9,500 names, with hard links, ACLs, holes and odd names, from one machine or three. Meanwhile the source changed, the disks filled, and the command, its node, another node or all machines died.
+After each of 28 imports, every file was a whole version that the source had had. After each that ended with 0, the trees were compared, and at the end again after a loss of power. One file differed, which led to N450. `--verify` caught it.
+
+### Five commits that nobody had read
+| Commit | Verdict |
+|---|---|
+| 51fb3c7e, de5e5f22 | Nothing was found, by reading alone. |
+| 39da6a26 | It brought in N451. Its other two parts do what they say. |
+| 190f6dbd | It takes 5e4670be back, and lists the bug that returns. |
+| 9398c6c5 | Looser, and accepted. The excuse is still needed after 39da6a26, since one process locks several counters. Like that of the calls under a lock, it takes any unnamed error, and does not ask whether a lock was held. |
