@@ -11,4 +11,11 @@ That was within about six seconds of node 1's kill and restart, which its keeper
 
 **Ruled out by reading.** A page that was dirty or on its way at the kill. Its successor has no copy of it, so the other machine's saves would have had it refused, and that is logged.
 
-**Next.** Have the scenario read again, and say when the store and the save were made. That tells a loss from an old page on the reader's machine, and a store before the kill from one after the restart.
+**A bug with the same effect.** [N431](N431-a-retirement-outlasted-its-vnode.md) loses a confirmed store of these very programs at a restart, and logs nothing then. It has been fixed.
+But it needs an earlier fence of the file on that node, and node 1's log has none. A fence is not logged if it finds only sent commits, or stores that changed no byte, and node 1 had lost locks twice, which can fence this file.
+Of 79 such failures of a storing program on real nodes, 2 were not logged, and none of 51 simulated fences. So N431 fits only by that rare path, and this stays open.
+
+**Also without result,** with N431's fix: the same programs in `lab/kernel` for 322 seeds, with threads that stall for up to 3 s, lost locks, and an `FSYNC` that is repeated after a restart.
+That model lacks the keeper's own answers to write-backs, the witnesses, and Linux's marking of a page as unfilled when a write to it fails. Reading found no fault in those, nor in the scenario's check.
+
+**Next.** Log each retirement of a vnode. Have the scenario read again, and say when the store and the save were made. That tells a loss from an old page on the reader's machine, and a store before the kill from one after the restart.

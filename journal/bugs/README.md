@@ -230,6 +230,7 @@ The *first audit of the code* is the [hostile reading of `d214d2e`](../open-bugs
 - [N375](N375-a-read-ended-short.md): A `read` ended short as its node died.
 - [N300](N300-a-32-bit-read-did-not-wait.md): A 32-bit program's `read` was taken for an `lseek`.
 - [N430](N430-a-store-was-not-saved.md): A store was missing straight after its `msync` or `fsync`.
+- [N431](N431-a-retirement-outlasted-its-vnode.md): After a crash, stores were dropped and `msync` succeeded.
 - [K38](K38-a-repair-waited-for-ever.md): A repair waited for ever.
 - [K39](K39-no-council-after-swapped-disks.md): No council after swapped disks.
 - [K40](K40-a-mangled-record-panics-nodes.md): A mangled Raft message can make other nodes panic.

@@ -72,6 +72,10 @@ impl Handles {
         self.opening.borrow_mut().remove(&fh);
     }
 
+    pub fn is_opening(&self, fh: Fh) -> bool {
+        self.opening.borrow().contains_key(&fh)
+    }
+
     pub fn vnode(&self, fh: Fh) -> Option<Vnode> {
         self.open.borrow().get(&fh).map(|(open, _)| open.vnode)
     }

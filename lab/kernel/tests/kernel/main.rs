@@ -19,6 +19,7 @@ mod quotas;
 mod races;
 mod records;
 mod resizers;
+mod retirements;
 mod rights;
 mod settling;
 mod steps;
