@@ -21,7 +21,7 @@ use rustix::process::geteuid;
 use crate::keeper::Group;
 use crate::shared::Shared;
 use crate::spill::{Backlog, SpillFile};
-use crate::wire::Device;
+use crate::wire::{Device, HAS_TWINS};
 
 const DESCRIPTORS: usize = 9;
 /// A keeper that takes longer is frozen.
@@ -62,6 +62,7 @@ impl Connection {
         shared.device_number.store(device_number, SeqCst);
         shared.nodes.store(1, SeqCst);
         shared.lapses.store(1, SeqCst);
+        HAS_TWINS.store(device.1.is_some(), SeqCst);
         let bell = || eventfd(0, EventfdFlags::CLOEXEC | EventfdFlags::NONBLOCK).map(Bell);
         Ok(Connection {
             device,
@@ -136,6 +137,7 @@ impl Connection {
         let (listener, spill) = (next()?.into(), Arc::new(SpillFile(next()?.into())));
         let group = next().ok().map(Group);
         let (device, hidden_root) = (Device(device, next().ok().map(Arc::new)), next().ok());
+        HAS_TWINS.store(device.1.is_some(), SeqCst);
         let backlog = Backlog::default();
         Ok(Connection {
             device,

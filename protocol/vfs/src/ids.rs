@@ -18,7 +18,7 @@ impl Vnode {
     /// See `side_door`. The root needs no alias.
     pub const SIDE_DOOR: Vnode = Vnode(Ino::ROOT.0 | 1 << Self::ALIAS_SHIFT);
     pub const ALIAS_MAX: u8 = 63;
-    /// No vnode has this one.
+    /// This release gives it to no vnode.
     pub(crate) const TWINS_ALIAS: u8 = Self::ALIAS_MAX / 2;
     const ALIAS_SHIFT: u32 = 41;
     const ALIAS_MASK: u64 = (Self::ALIAS_MAX as u64) << Self::ALIAS_SHIFT;
