@@ -192,7 +192,7 @@ Its code has been deleted. These entries still say much about Linux.
 - [scale.md](scale.md): Overload fed on itself in five ways at 1,000 nodes on one host. The entry has their cures, and predictions for real hardware.
 - [connection-cost.md](connection-cost.md): Handshakes are cheaper, and a lost connection is announced to its peer. At 1,000 nodes on one host, calls still take up to 15 s.
 - [studio.md](studio.md): 600 nodes on 200 machines moved 20 to 22 GB/s through a death, with no error. Release 0.2 moved 13 to 16.
-- [where-the-time-goes.md](where-the-time-goes.md): at full size the typical save is spent in small calls on full cores, and the slowest wait for a starved machine.
+- [where-the-time-goes.md](where-the-time-goes.md): on separate machines a save is spent in small calls on full cores. Only twins lowered its p99 there.
 
 ## Operating and testing
 - [recovery-guide.md](recovery-guide.md): The recovery guide as numbered steps, followed on real nodes.

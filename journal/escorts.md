@@ -77,3 +77,6 @@ All three targets are missed. The save of 1,790 ms waited in its create just aft
 A lone write takes 27 µs, against the floor's 12. The rest is the node's logic, whose profile is flat: many small allocations and readings of the clock, and no function with more than a tenth.
 A second, short path through that function would have to repeat its dozens of conditions, and was not built. An unaligned write through `O_RDWR` is still two requests.
 A lone save cannot reach its target of 80 ms by any round trip. Only this kernel, on virtual machines, was timed. Real cores wake sooner, so they should gain less.
+
+## A race that a reader found
+It was only read, and its window is microseconds. During a lapse the node notes a borrower, the keeper finds ordinary terms and clears the note, and the node then lends. That thread keeps a nice value of -10. The cure is for the stream to end its own thread's loan, whatever the note says.

@@ -15,7 +15,7 @@ every walk and every render touches some directory of its shards. And it is the 
 ## The rule
 When another node changes a file or a directory on which the resident has no token, that entry also records a *disclaimer*. For a directory it covers the names and times, but for up to 16 names that the resident holds, such as those of subdirectories.
 - The resident is told of a disclaimed inode only after an entry has been committed, which a deposed manager cannot do. If the answer brings a token, that entry retracts the disclaimer. So it is for an inode that seems not to exist, which may be a successor's.
-- A successor that has heard from the rest of the roll goes ahead with a change if all that it makes false is disclaimed, or was numbered in the new term. Locks, directories' moves, transactions across shards and the reaper still wait for the whole roll.
+- A successor that has heard from the rest of the roll goes ahead with a change if all that it makes false is disclaimed, or was numbered in the new term. Locks, directories' moves and the reaper still wait for the whole roll. So do transactions across shards, but for their coordinator's own part.
 - Disclaimers hold for one term. Any later manager retracts them all before it first answers that node, so no third manager can go by them wrongly. A shard that may have forgotten entries uses none.
 
 ## What it gains and costs

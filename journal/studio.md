@@ -58,7 +58,7 @@ Twenty seconds into each run, the machine of the council's leader was cut off, a
 - **This does not show how much of the fall is the code's.** The machines were others, and their processors can differ twofold. The peak now also has file browsers. The old program was not run in turn, and nor was a bare transfer.
 - Each further 20 GB/s would need 500 to 600 such cores, so 60 GB/s would need 1,500 to 1,800. That is extrapolated, and assumes that nothing central limits it.
 
-`docs/results/studio.jsonl` has the three reports, and the archives beside it the parts' raw records.
+`earlier-figures/studio-0.2.jsonl` has the three reports, and the archives beside it the parts' raw records.
 
 ## Again, to see where the time goes
 **The question:** with a real round trip and two cores for each three nodes, do the machines compute, send, use their disks or wait, and who is last? On one host the nodes share a scheduler and a memory bus, and sending costs next to nothing, so it cannot say. The answer is in [where-the-time-goes.md](where-the-time-goes.md).

@@ -14,10 +14,12 @@ Each test of the largest simulated suites was then run by itself. They need 45 m
 
 ## The choice
 - The test of a thousand nodes begins first, and the longest suites next. The second stage does not wait for it, since it takes only one core.
-- The other simulations run at idle priority. They give the same result however slowly they run.
+- The other simulations run at idle priority. They give the same result however slowly they run. The unit tests do not: one lends an ordinary thread priority, and failed when it began as an idle one.
 - So `operations` can begin with them. Linux takes a core that runs only such work for a free one, and the simulations use no disk.
 
 The second stage has as many clusters at once as it had. The price is that a failed unit test, which is still shown at once, ends the run only when `operations` has ended. With under 16 cores, the stages do not overlap.
+
+On a clean clone it then took 18 min 49 s: 4.2 minutes to lint and build, 4.2 for the simulations, 8.7 for real clusters and 1.8 for the last stage. The fixed cases are now the longest part.
 
 ## Not taken
 | Option | Why not |

@@ -48,3 +48,56 @@ In the row of processor seconds, the tunnel, its link and most of `kworker` are 
 5. **The disks are idle,** and a node's own computing is small. The network costs twice what it does for a bare byte, so messages are too many and too small.
 
 **Wrong guesses.** We expected the death to make the p99, as it does among 24 nodes. And we expected the cost of a call not to depend on the cluster's size.
+
+## After it
+42c71fc9 has no walk of the members, [escorts](escorts.md), [onlookers](onlookers.md), late fragments, [long chunks](long-chunks.md) and favoured saves.
+**This is half the size:** 200 machines could not be had again, so 300 nodes ran on 100, with 200 renders and 75 artists. Each machine has the same load as before. They are other machines, and quicker, so do not compare the two tables.
+
+| In the order of the runs | 42c71fc9 | 0b44131a | With twins | 42c71fc9 | 0b44131a |
+|---|---|---|---|---|---|
+| Read + saved, GB/s | 4.8 + 3.2 | 3.0 + 3.2 | 3.5 + 5.4 | 4.9 + 3.4 | 3.7 + 3.1 |
+| A save's median, s | 1.04 | 1.14 | 0.64 | 0.97 | 1.14 |
+| **Its p99, s** | **3.19** | **2.68** | **1.21** | **2.83** | **2.82** |
+| The last first pack, s | 89 | 104 | 117 | 86 | 101 |
+| Showing a directory, median, s | 0.35 | 0.13 | 0.52 | 0.39 | 0.16 |
+| Processor seconds for a GB | 18.7 | 22.8 | 16.2 | 17.8 | 20.8 |
+
+| | 0b44131a, second run | 42c71fc9, second run | 42c71fc9 with [twins](twins.md) on |
+|---|---|---|---|
+| Bare TCP into a machine: least / median / most | 111 / 202 / 320 MB/s, 80% busy | 111 / 202 / 320 MB/s, 80% busy | 111 / 202 / 320 MB/s, 80% busy |
+| Read + saved | 3.7 + 3.1 GB/s | 4.9 + 3.4 GB/s | 3.5 + 5.4 GB/s |
+| That, with parity, as a share of bare TCP | 37% of 21 GB/s | 45% of 21 GB/s | 50% of 21 GB/s |
+| Limit for a save | 0.31 s | 0.31 s | 0.31 s |
+| Limit for the first pack | 19.4 s | 19.4 s | 19.4 s |
+| The first pack: half / 90% / the last | 75.01 / 82.06 / 100.98 s | 70.49 / 77.39 / 85.55 s | 79.34 / 88.27 / 117.26 s |
+| A save: median / 90% / p99 / slowest | 1.14 / 1.91 / 2.82 / 4.61 s, of 3813 | 0.97 / 1.81 / 2.83 / 4.94 s, of 4198 | 0.64 / 0.90 / 1.21 / 2.63 s, of 6517 |
+| A save, 1 MiB calls: median / p99 | 0.46 / 0.97 s | 0.45 / 0.79 s | 0.64 / 1.16 s |
+| A save, 4 KiB calls: median / p99 | 1.48 / 3.17 s | 1.38 / 3.32 s | 0.67 / 1.26 s |
+| A save, 4-13 KB, patched: median / p99 | 1.41 / 3.12 s | 1.30 / 3.09 s | 0.62 / 1.16 s |
+| A save, 8 KiB calls: median / p99 | 1.05 / 2.34 s | 0.83 / 1.59 s | 0.64 / 1.26 s |
+| Calls in the quickest 90% of saves | write 825, chmod 92, rename 49, create 36, close 33 ms | write 692, chmod 125, create 41, rename 34, close 30 ms | write 256, chmod 210, close 75, create 48, rename 40 ms |
+| Calls in the slowest 1% | write 2966, rename 106, close 84, chmod 76, create 65 ms | write 3064, chmod 104, create 62, close 50, rename 44 ms | write 722, chmod 389, rename 96, create 95, close 88 ms |
+| Processors | computing 15%, in Linux 54%, stolen 13%, idle while a page is awaited 12%, idle 6% | computing 16%, in Linux 56%, stolen 14%, idle while a page is awaited 9%, idle 5% | computing 14%, in Linux 56%, stolen 15%, idle while a page is awaited 10%, idle 5% |
+| The median machine | sends 77 MB/s and writes 41 MB/s; disks are 6% busy | sends 96 MB/s and writes 46 MB/s; disks are 7% busy | sends 109 MB/s and writes 70 MB/s; disks are 10% busy |
+| Processor seconds for a GB | 20.8: tunnel 4.2, its link 3.9, net-receive 2.6, kworker 2.4, fuse 2.4, net-control 1.1, artists 1.1, lane 0.9, renders 0.7 | 17.8: tunnel 3.5, its link 3.2, net-receive 2.2, kworker 2.0, fuse 1.5, renders 1.1, net-control 0.9, lane 0.8, artists 0.8 | 16.2: tunnel 3.5, its link 3.2, kworker 2.0, net-receive 1.9, lane 1.0, artists 0.9, net-control 0.8, renders 0.7, fuse 0.5 |
+| An artist's program | runs 10%, waits for a processor 19% | runs 9%, waits for a processor 14% | runs 11%, waits for a processor 37% |
+| The slowest 1% of saves | 39 on 14 machines, which have 15% of their time stolen, 0.95 of the median's bare speed, and send 0.73 of its bytes | 42 on 24 machines, which have 17% of their time stolen, 0.85 of the median's bare speed, and send 0.93 of its bytes | 66 on 32 machines, which have 17% of their time stolen, 1.00 of the median's bare speed, and send 1.02 of its bytes |
+| Those of them that met the death | 1 | 1 | 2 |
+| The last 10% of first packs | 20 on 12 machines, which have 20% of their time stolen, 0.87 of the median's bare speed, and send 0.71 of its bytes | 20 on 18 machines, which have 15% of their time stolen, 0.83 of the median's bare speed, and send 0.82 of its bytes | 20 on 15 machines, which have 19% of their time stolen, 1.00 of the median's bare speed, and send 0.89 of its bytes |
+
+**What it says.**
+1. **By default the machines carry a quarter more, and the p99 of saves is no better.** It was worse in one pair, and equal in the other. Escorts took 40% off the p99 among 24 nodes on 32 cores, and here the slowest saves are still 3 s of `write`.
+   The worst ways are the two that open with `O_RDWR`. The one in calls of 8 KiB, which opens only for writing, fell from a p99 of 2.2-2.3 s to 1.6-1.7.
+2. **Twins are the cure.** The size of a call no longer matters, the median is twice the limit, and the p99 four times. Artists save back to back, so they take more of the cores, and reads fall. That is one run.
+3. **No `create` or `rename` stood still** in the first run of 42c71fc9: the slowest took 0.7 s. But 0b44131a's slowest saves did not wait there on these machines either, so this does not prove the cure.
+4. **Browsers pay for onlookers.** They ask the manager for each name, and take 2.5 times as long.
+5. **The last are on machines that are a sixth slower,** and the tail of packs is only a tenth of their time.
+
+## What stands in the way
+| Obstacle | The measurement |
+|---|---|
+| Twins are off, for the reasons in [twins.md](twins.md). | A p99 of 2.8 to 3.2 s, against 1.2 with them |
+| With twins, a third of a save is the `chmod` that waits for the bytes to be stored, and an artist waits for a core three times as long as it runs. | 210 of 630 ms; 37% against 11% |
+| The cores are full, and half of their time is the tunnel's. Chunks stay at 64 KiB behind a round trip of 2 ms. | 8.7 of 17.8 s for a GB, with `kworker` |
+| A virtual machine's first touch of a page is dear. | 15% of one machine's samples were in handing out or clearing pages. |
+| These kernels group threads by session, and `scripts/studio` gives each node its own. So the nice values of loans and of favoured saves count for nothing against other processes. | Not measured apart |
