@@ -211,13 +211,8 @@ impl TwinMount for HiddenMount {
         sent.map(|()| Duration::ZERO).boxed_local()
     }
 
-    fn sync(&self, vnode: Vnode) -> Finished {
-        self.run_on(vnode, async move |thread, twin| {
-            let _locked = twin.lock.exclusive().await;
-            thread.send_pages(twin, usize::MAX).await;
-            let _may_have_gone =
-                thread.ask(async |vfs, origin| vfs.fsync_twin(origin, vnode, Fh::OF_ERRANDS).await).await;
-        })
+    fn evict(&self, vnode: Vnode) -> Finished {
+        self.run_on(vnode, async |_, twin| twin.pages.borrow_mut().retain(|_, (_, is_dirty)| *is_dirty))
     }
 
     fn write_through(&self, vnode: Vnode) -> Finished {

@@ -186,6 +186,24 @@ def a_mapping_on_a_frozen_node(cluster: Any, a: str, b: str, c: str) -> Verdict:
     return compare(*((it.result, [b"9"]) for it in looks))
 
 
+def a_save_beside_an_absent_machines_page(cluster: Any, a: str, b: str, c: str) -> Verdict:
+    os.fsync(fd := create(cluster, a))
+    os.pwrite(fd, b"2", 100), os.pwrite(fd, b"3", 7000), cluster.signal(0, signal.SIGSTOP)
+    save(b, b"8", 0), save(b, b"9", 6500), cluster.signal(0, signal.SIGCONT), os.close(fd)
+    return compare((whole(c), b"8" + ONES[:99] + b"2" + ONES[101:] + bytes(500) + b"9" + bytes(499) + b"3"))
+
+
+def scattered_writes_and_a_pause(cluster: Any, a: str, b: str, c: str) -> Verdict:
+    """They go from the end to the start, and the kernel sends them the other way."""
+    fd, places = create(cluster, a), range(2 * PAGE * 20_000, PAGE, -2 * PAGE)
+    writer = in_background(lambda: [os.pwrite(fd, b"2", at) for at in places])
+    time.sleep(0.1), cluster.signal(0, signal.SIGSTOP)
+    saved = whole(b)
+    cluster.signal(0, signal.SIGCONT), writer.join(), os.close(fd)
+    seen = [saved[at : at + 1] == b"2" for at in places]
+    return compare((seen, sorted(seen, reverse=True)), (whole(b).count(b"2"), len(places)))
+
+
 def appends(cluster: Any, a: str, b: str, c: str) -> Verdict:
     fd = create(cluster, a, os.O_WRONLY)
     os.pwritev(fd, [b"a"], 0, os.RWF_APPEND), save(b, b"b", 0, os.O_APPEND), os.pwritev(fd, [b"c"], 0, os.RWF_APPEND)
@@ -212,6 +230,8 @@ main(
         a_second_openers_mapping,
         its_own_mapping,
         a_mapping_on_a_frozen_node,
+        a_save_beside_an_absent_machines_page,
+        scattered_writes_and_a_pause,
         appends,
         the_time_of_the_last_write,
         a_crash,
