@@ -60,8 +60,6 @@ The size of a call no longer matters. The artists save again as soon as they can
 | A second opener's mapping showed old bytes, and its stores counted as whole pages. | Any other open retires the twin. Whatever drops, evicts or looks at a vnode's pages does so in the twin. Write-backs outside a spell are stores. |
 | `RWF_APPEND` aimed at the twin's own size. | A retired twin's size is changed before the visible one, so the rules for appends hold for both. |
 | A write that went through had the node's rights, and a cached one the time of its write-back. | The first goes by the handle's opener. The second bears the twin's own `mtime`, plus one tick. |
-| A file's last page counted as written again each time that it grew. | Its start is left out if it is as it was last sent. |
-| Scattered writes were committed out of order. | A spell ends after 256 pieces. That is no bound: see below. |
 | A journal's unseen writes could fall behind its locked database. | Nobody who holds a lock passes a gate, and a new lock has every twin rest. |
 | A file longer than the buffer fell to the slow path. | Its writer waits for room at the gate instead. |
 
@@ -69,7 +67,7 @@ The size of a call no longer matters. The artists save again as soon as they can
 - **Setting the setuid bit in the gate's answer.** Shutting the gate voids that very answer, and the write would then go into a cache that nobody empties. An errand's `fchmod` sets it.
 - **The model chose between cache and request under the twin's lock,** so the wait for a write that has passed the gate seemed needless. Linux chooses before it.
 - **A cut at `close`, and no more.** The commit could not give the token back. **Retiring at `close`** did, but cost every shell's redirection its twin. Hence the rest, after which the gate can open again.
-- **A gate that stayed open until the deadline.** A quota was enforced late. It is open for 100 ms.
+- **A gate that stayed open until the deadline.** A quota was enforced late. It is open for 20 ms.
 - **A rest at `close` came before the unlock.** A killed program's `close` is answered at once, its successor can get the same number as a lock's owner, and the late unlock then took the successor's lock (`dead_process_unlocks.py`, one try of five). A lock now waits for such a `close`.
 - **A commit took the last cut within sixteen batches,** and was then ended by its count of pieces, between two cuts. That count now chooses the cut.
 - **Retiring twins during a stop** hung it. A rest waits for the inode's lock by an errand's `chown`, and a stopping node leaves every change to its successor.
@@ -77,18 +75,54 @@ The size of a call no longer matters. The artists save again as soon as they can
 - **The keeper dropped the `RELEASE` of an errand's file during a lapse,** so the node waited for ever to see it, in one pause of twenty. The keeper now passes it on.
 - **The errands had both the hidden device and the twins open.** With the node and the keeper dead, their exit waited for a twin's times to be sent, on a connection that only they kept alive. The device is now with a second process.
 
-## What keeps them off
-Both exceptions come from the same fact: the kernel hands over whole pages, and says neither which bytes were written nor when.
+## Whole pages, in no order
+The kernel says neither which bytes of a page were written nor when. That gave three exceptions, which are now cured.
 
-| Id | What happens | The cure, not built |
+| Id | What happened | The cure | Rejected |
+|---|---|---|---|
+| N381 | An absent machine's dirty page counted as written whole. So another machine's save of other bytes in it had the writes dropped, with `EIO`. | A spell begins with no page, so the client sees the fill of each that is written in part, and keeps a copy. The rest was zero. When a commit is refused, it asks which ranges were saved, and leaves out those in which its pages only repeat the earlier bytes (`fs/files/earlier.rs`). | Letting the later save win in the manager is simpler and keeps the order, but a real overlap would go unreported. Leaving out the unchanged start of the last page, built first, cured only files that grow. |
+| N382 | A cut of over 2,048 pieces was committed in steps, and a crash or an absence could fall between them. | The gate is open for 20 ms, and the pieces are counted before it opens again. Each takes a call, so a cut has a few thousand at most. A manager takes up to 65,536 in one commit. | Filling the gaps has no bound in a sparse file. A limit on dirty pages makes writers sleep for whole ticks. |
+| N383 | A file that was renamed while open kept its mark for up to a second. If its machine was then paused, a further `rename` gave `EIO`. A drill found it. | Every save begins with a rest. The cut under the twin's own lock has gone. | |
+
+Dropping the pages made a rare case common: a write that had passed the gate needed a fill just as the lease ended, and was given `EINTR`. We had expected a deadlock if it were served, but `read_pages` waits for no verdict.
+
+## What they cost
+The quiet host again, three runs each. `04969db8`, which has [escorts](escorts.md), against the same with these cures and twins on. Times are in ms.
+
+| | Without | With |
 |---|---|---|
-| N381 | An absent machine's dirty page counts as written whole. So another machine's save of other bytes in it has the writes dropped, with `EIO`. | Ask the manager which ranges were saved, and leave those out where the page equals its earlier bytes. These are zeroes for a new page. For a saved one, evict the twin's pages at each rest, and keep a copy of each fill. Letting the later save win without a comparison is simpler and keeps the order, but would no longer report a real overlap. |
-| N382 | A cut of over 2,048 pieces is committed in steps, and a crash or an absence can fall between them. | Gather the pages each time that the gate is opened again, and open it for 20 ms. Each piece takes a call, so a cut then has a few thousand. Let a manager take such a commit whole at level 8. Filling the gaps instead has no bound in a sparse file. |
+| The peak through a silent death (`silent`, 16 s): p99 | 130, 122, 138 | **99, 107, 96** |
+| Its slowest save | 151, 654, 160 | 552, 485, 461 |
+| 50 MB alone, in calls of 4 KiB | 324, 315, 325 | **90, 91, 85** |
+| 4 to 13 KB over the old file, patched | 324, 301, 313 | **78, 80, 80** |
+| 1 MiB | 78, 72, 76 | 76, 80, 82 |
+| 1,000 new files of 4 KiB, write-only, on three nodes | 2,234, 2,290, 2,508 | 3,143, 3,351, 3,099 |
+| The same with `O_RDWR` | 2,735, 3,095, 3,013 | 3,448, 3,838, 3,546 |
+| The same over old files | 2,436, 2,807, 2,422 | 3,134, 3,506, 3,298 |
+| 5,000 writes of 4 KiB after a reader has opened the file | 170, 135, 161 | 837, 865, 769 |
+| The same after an `ftruncate` | 167, 152, 147 | 995, 941, 902 |
+| The same, each after an `lseek` to the end | 479, 451, 461 | 1,508, 1,511, 1,327 |
+
+We had guessed that a retired twin would be three times as slow, and it is five to six times.
+
+## What keeps them off
+With twins on, before the three cures: 520 of 522 fixed cases passed, and the other two did once mended; so did three seeds of the differential test, and fifteen groups of scenarios. One drill was run, and found N383.
+The cures have the tests of `lab/kernel`, in which only write-only handles get a twin, and the visible inode's pages stand for a retired one's.
+
+| Step | How |
+|---|---|
+| 1. Check with twins on | With `LARKFS_EXPERIMENTAL_TWINS=1`: all of `kernel/twins.py` twenty times, and then list all of it in `lab/bugs/cases`, which has only the cases without pauses; `make test`, whose `operations/` cases and other drills have never met a twin; the differential test with pauses; an upgrade; the independent recorder. |
+| 2. Measure the longest commit | No manager has been timed on a cut of tens of thousands of pieces. |
+| 3. Make a retired twin's writes cheaper | Each asks at the gate, has Linux try to clear the setuid bit, and has `/proc` read twice. Give the gate a timeout once the twin writes through, answer that `SETATTR` in the reading thread, and look at the descriptor only where `place` would look at the call. |
+| 4. Retire less often | A reader on the same machine shares the twin's pages, and could do with a rest. So could a truncation or an allocation by the twin's own handle. |
+| 5. Make small files cheaper | Each pays about 0.8 ms for four errands and their requests. Make the twin while the manager is asked, and begin to stream only at the second look at the gate. |
+| 6. Answer an `lseek` to the end without sending the pages | The kernel goes by its own size anyway. |
+| 7. Turn them on | `are_wanted` in `machine/mount/src/twins.rs`. |
 
 These are smaller, and known from the code alone.
-- A write that needs a dropped page just as the lease ends gives `EINTR`.
 - One huge `write` overdraws the buffer by its whole length, since no cut can come within it.
 - An append by `fcntl` or `RWF_APPEND` during a spell is a write in place, as far as an absence is concerned.
-- Lowering a retired twin's size needs its lock, which the rules for cuts do not reckon with. The model has no such lock: there the visible inode's pages stand for a retired twin's, and only write-only handles get one.
+- A page that is mapped is not evicted, and so still counts as written whole.
+- Lowering a retired twin's size needs its lock, which the rules for cuts do not reckon with.
 - The limit on dirty pages, by which the keeper can hide every anchor, does not cover the hidden mount.
 - Before Linux 6.16 a write-back counts as done before it is answered, so those kernels get no twins.
