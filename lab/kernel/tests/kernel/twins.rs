@@ -304,7 +304,19 @@ fn so_it_is_if_they_are_scattered() {
     check_prefixes(700, 2)
 }
 
+/// A crash or an absence could fall between two commits.
 #[test]
-fn so_it_is_if_thousands_are_scattered_at_once() {
-    check_prefixes(5000, 2)
+fn thousands_of_scattered_pieces_are_one_commit() {
+    let (_world, [here, ..]) = cluster();
+    here.linux.allow_twins();
+    let commits = here.run(async |it| {
+        let file = create(&it, "table").await;
+        let before = file.stat().await.unwrap().version;
+        for page in (0..5000).rev() {
+            file.write(2 * page * PAGE as u64, vec![1]).await.unwrap();
+        }
+        file.close().await.unwrap();
+        it.stat("table").await.unwrap().version - before
+    });
+    assert_eq!(commits, 1);
 }
