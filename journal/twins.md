@@ -106,12 +106,19 @@ The quiet host again, three runs each. `04969db8`, which has [escorts](escorts.m
 We had guessed that a retired twin would be three times as slow, and it is five to six times.
 
 ## What keeps them off
-With twins on, before the three cures: 520 of 522 fixed cases passed, and the other two did once mended; so did three seeds of the differential test, and fifteen groups of scenarios. One drill was run, and found N383.
-The cures have the tests of `lab/kernel`, in which only write-only handles get a twin, and the visible inode's pages stand for a retired one's.
+| With twins on | Outcome |
+|---|---|
+| Before the three cures: 522 fixed cases | Two failed, and passed once mended. |
+| Three seeds of the differential test; fifteen groups of scenarios; one drill | The drill found N383. |
+| After them: all of `kernel/twins.py`, twenty times; four new seeds of the differential test, with pauses; that drill | All passed. |
+| Nine further groups of scenarios | One failed: `a_writer_keeps_no_priority_that_a_frozen_node_has_lent_it` waits for an escort, and a twin's writes send no request. It needs a file without a twin. |
+
+N381's real case gives `EIO` without its cure. The real case of scattered writes passes without N382's, since a pause seldom falls between two commits. So a test in the model counts them instead, but has not been run without the cure.
+In the model only write-only handles get a twin, and the visible inode's pages stand for a retired one's.
 
 | Step | How |
 |---|---|
-| 1. Check with twins on | With `LARKFS_EXPERIMENTAL_TWINS=1`: all of `kernel/twins.py` twenty times, and then list all of it in `lab/bugs/cases`, which has only the cases without pauses; `make test`, whose `operations/` cases and other drills have never met a twin; the differential test with pauses; an upgrade; the independent recorder. |
+| 1. Check with twins on | With `LARKFS_EXPERIMENTAL_TWINS=1`: list all of `kernel/twins.py` in `lab/bugs/cases`, which has only the cases without pauses; `make test`, whose `operations/` cases and other drills have never met a twin; the long differential test; both planted bugs; an upgrade; the independent recorder. |
 | 2. Measure the longest commit | No manager has been timed on a cut of tens of thousands of pieces. |
 | 3. Make a retired twin's writes cheaper | Each asks at the gate, has Linux try to clear the setuid bit, and has `/proc` read twice. Give the gate a timeout once the twin writes through, answer that `SETATTR` in the reading thread, and look at the descriptor only where `place` would look at the call. |
 | 4. Retire less often | A reader on the same machine shares the twin's pages, and could do with a rest. So could a truncation or an allocation by the twin's own handle. |
