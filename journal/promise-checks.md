@@ -772,7 +772,7 @@ Seed 110405, with every kind of fault, had two finds. Neither could be traced, b
   A snapshot at 10.0 s had the killed program's version, and so had a `stat` on node 0 at 13.7 s. P7 forbids that.
 - **N375.** A `read` from 21,280 of a file of 46,552 bytes ended at 32,768, on a node that had been struck 25 ms before.
 
-## Small calls, crowds and silent deaths, from 4048c2be to 42c71fc9
+## Small calls, crowds and silent deaths, from 4048c2be to 471e3cee
 A model that wrote none of the product extended [the last recorder](#a-studios-load-from-edfbd391-to-79fd2be7). Neither it nor its checker shares code with larkfs.
 
 - **Faults.** Each node's disk is an ext4 of its own, which drops all that was not synced when its machine loses power. Most deaths reset no connection. Others are crashes, restarts, pauses, cuts, killed jobs, empty and old disks, and two at once.
@@ -782,18 +782,21 @@ A model that wrote none of the product extended [the last recorder](#a-studios-l
 
 Clusters had 6 or 13 nodes on three cores, and mostly debug builds. The earlier runs were mostly two at a time, on a host whose load reached 300. Five of them had twins on. The later ones ran singly, mostly beside the project's tests.
 
-| | 4048c2be, and work before it came in | 04969db8 | 42c71fc9 |
+| | 4048c2be, and work before it came in | 04969db8 | 42c71fc9 and 471e3cee |
 |---|---|---|---|
-| Seeds | 45001 to 45404 | 45500 to 45505 | 45600 to 45603 |
-| Runs, and upgrades among them | 48, and 9 | 6, and 2 | 4, and 1 |
-| Calls, and faults | 2,296,929, and 655 | 446,350, and 81 | 478,105, and 55 |
-| Confirmed saves: all, in small calls, of 5 MB or more | 65,908; 20,630; 347 | 11,782; 3,108; 65 | 8,939; 1,999; 80 |
-| Confirmed appends | 44,720 | 8,253 | 6,360 |
+| Seeds | 45001 to 45404 | 45500 to 45505 | 45600 to 45712 |
+| Runs, and upgrades among them | 48, and 9 | 6, and 2 | 13, and 4 |
+| Calls, and faults | 2,296,929, and 655 | 446,350, and 81 | 1,111,132, and 168 |
+| Confirmed saves: all, in small calls, of 5 MB or more | 65,908; 20,630; 347 | 11,782; 3,108; 65 | 24,577; 5,873; 160 |
+| Confirmed appends | 44,720 | 8,253 | 17,156 |
 | Saved data lost, and wrong bytes | None | None | None |
 | Errors on healthy nodes | One move, refused by the old default mount (B9) | None | None |
 | Hangs | Two, with twins on | None | None |
-| Runs in which a healthy node waited over 5 s | 14 | 0 | 0 |
-| Longest call on a healthy node | 35.2 s | 4.7 s | 3.3 s |
+| Runs in which a healthy node waited over 5 s | 14 | 0 | 2 |
+| Longest call on a healthy node | 35.2 s | 4.7 s | 18.8 s |
+
+Both of the last column's long waits were on the shared log, amid an upgrade, while some machines still had the trial mount of 0b44131a. That stalls such a log by itself, but these waits were not traced. Nothing else there took over 3.7 s.
+Seven of those runs were on 42c71fc9, and 6 on the code of 471e3cee.
 
 With all disks rolled back (seed 45003), the checker reported 133 losses and 201 wrong answers.
 
