@@ -171,6 +171,7 @@ Its code has been deleted. These entries still say much about Linux.
 - [realistic-peak.md](realistic-peak.md): The benchmark now makes the calls of real programs, which showed that small writes were the slowest saves.
 - [saves.md](saves.md): The entry traces where a save's time goes. Shorter queues at readers, a spare parity and the order of sending were kept.
 - [silent-death.md](silent-death.md): The peak is measured with a machine that goes silent, on warm memory, and the saves that meet it are reported apart.
+- [saves-together.md](saves-together.md): All the changes to saves at once, beside `0b44131a`, MooseFS and twins. A dead manager still costs a lease in some runs.
 - [escorts.md](escorts.md): A thread that writes in small calls is lent real-time priority, and answered from its own core.
 - [control-marks.md](control-marks.md): Control packets are marked, so that they can pass queued reads.
 - [late-fragments.md](late-fragments.md): A late fragment goes to a member that the stripe left out.
