@@ -37,12 +37,9 @@ def hold_an_epoll():
 
 
 def start_thread_numbered(number):
-    """The script has a process namespace of its own."""
-    for _ in range(100):
-        Path("/proc/sys/kernel/ns_last_pid").write_text(str(number - 1))
-        if in_background(signal.pause).native_id == number:
-            return
-    raise LookupError("no thread was given that number")
+    """Returns whether it got that number. The script has a process namespace of its own."""
+    Path("/proc/sys/kernel/ns_last_pid").write_text(str(number - 1))
+    return in_background(signal.pause).native_id == number
 
 
 def can_make(path):
@@ -85,9 +82,22 @@ def epoll(cluster, a, b, c):
     return verdict(Program(lambda: (become(STRANGER), hold_an_epoll()), lambda _: can_make(f"{a}.new")), can_heir_make)
 
 
+def with_the_lockers_number(cluster, a, b, start_stranger):
+    """A node's new thread can get that number first, and keep it. Then no stranger is asked, and another lock is lost."""
+    for turn in range(8):
+        locker, can_heir_make = lose_a_lock(cluster, f"{a}{turn}", f"{b}{turn}", list)
+        if stranger := start_stranger(locker):
+            return verdict(stranger, can_heir_make)
+        can_heir_make()
+    raise LookupError("no stranger was given that number")
+
+
 def thread(cluster, a, b, c):
-    locker, can_heir_make = lose_a_lock(cluster, a, b, list)
-    return verdict(Program(list, lambda _: start_thread_numbered(locker) or can_stranger_make(f"{a}.new")), can_heir_make)
+    def start_stranger(number):
+        answers, answer = os.pipe()
+        stranger = Program(lambda: os.write(answer, b"%d" % start_thread_numbered(number)), lambda _: can_stranger_make(f"{a}.new"))
+        return os.read(answers, 1) == b"1" and stranger
+    return with_the_lockers_number(cluster, a, b, start_stranger)
 
 
 def many_descriptors(cluster, a, b, c):
@@ -110,12 +120,11 @@ def endless_descriptors(cluster, a, b, c):
 
 
 def process(cluster, a, b, c):
-    locker, can_heir_make = lose_a_lock(cluster, a, b, list)
-    for _ in range(100):
-        Path("/proc/sys/kernel/ns_last_pid").write_text(str(locker - 1))
-        if (stranger := Program(list, lambda _: can_stranger_make(f"{a}.new"))).pid == locker:
-            return verdict(stranger, can_heir_make)
-    raise LookupError("no process was given that number")
+    def start_stranger(number):
+        Path("/proc/sys/kernel/ns_last_pid").write_text(str(number - 1))
+        stranger = Program(list, lambda _: can_stranger_make(f"{a}.new"))
+        return stranger.pid == number and stranger
+    return with_the_lockers_number(cluster, a, b, start_stranger)
 
 
 def waiter(cluster, a, b, c):
