@@ -1859,3 +1859,8 @@ It now panics only for an errand that was killed with its node, which is what th
 | Test | Change | Verdict |
 |---|---|---|
 | `links_hold_up_no_machine_that_edits_the_file` | Its edits truncate beside dirty pages, so one seed in 55 meets the limit K52, whose wait is the test's whole 3 s. A round in which a growth was barred now counts without those 3 s, once. Its limit, workload and seeds are as they were. The other cause of its failures was mended in the client ([inode-lock.md](inode-lock.md#why-that-test-failed-on-one-seed-in-35)). | **Looser,** since a barred round may take 6 s, and accepted as the excuse of a checked limit. The old test demanded less than that limit's own wait, and other rounds keep 3 s. It would have missed bars that became common, so a program may now meet one in only one round. |
+
+## A stranger with the locker's number
+| Test | Change | Verdict |
+|---|---|---|
+| S7, `strangers_to_a_lost_lock.py thread` and `process` | `thread` failed once in `make test`, and then in 37 of 448 runs on an overloaded host, with no `mkdir` refused. One of the node's new threads had got the number that the stranger was to have, and the script took its own swallowed exception for a refusal. Now it loses another lock in that case, before any stranger is asked. That happened 17 times in 199 runs, and all passed. | As strict, by a model that did not write it. It also found that the numbered thread could end early, which is mended. |

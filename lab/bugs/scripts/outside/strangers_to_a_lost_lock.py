@@ -19,7 +19,7 @@ With `told_to_stop_after_a_restart`, the thread that has the copies of old descr
 With `forgotten_by_a_new_run`, the node is started again with an empty `/run`.
 Exits 1 if that program is refused, or if the lock's heir is not.
 """
-import resource, socket, subprocess
+import resource, socket, subprocess, threading
 from programs import *
 from pathlib import Path
 
@@ -39,7 +39,7 @@ def hold_an_epoll():
 def start_thread_numbered(number):
     """Returns whether it got that number. The script has a process namespace of its own."""
     Path("/proc/sys/kernel/ns_last_pid").write_text(str(number - 1))
-    return in_background(signal.pause).native_id == number
+    return in_background(threading.Event().wait).native_id == number
 
 
 def can_make(path):
