@@ -1864,3 +1864,43 @@ It now panics only for an errand that was killed with its node, which is what th
 | Test | Change | Verdict |
 |---|---|---|
 | S7, `strangers_to_a_lost_lock.py thread` and `process` | `thread` failed once in `make test`, and then in 37 of 448 runs on an overloaded host, with no `mkdir` refused. One of the node's new threads had got the number that the stranger was to have, and the script took its own swallowed exception for a refusal. Now it loses another lock in that case, before any stranger is asked. That happened 17 times in 199 runs, and all passed. | As strict, by a model that did not write it. It also found that the numbered thread could end early, which is mended. |
+
+## A second form of N442's test
+`a_lock_that_is_lost_after_its_close_fails_only_descriptors_that_were_open_under_it` keeps its two forms as they were. It also runs both with the new descriptor opened before the cut, and only that catches its planted bug ([honest-ci.md](honest-ci.md#the-planted-bugs-after-the-work-on-speed)).
+
+## Tests that changed for release 0.3.0
+A model that wrote none of these changes read each. None is looser.
+
+| Test | Change | Verdict |
+|---|---|---|
+| `a_writer_keeps_no_priority_that_a_frozen_node_has_lent_it` | It writes to a file that exists, since a twin's writes need no escort. | As strict. It still fails if no escort comes. |
+| `threads_for_many_dirty_files`, `starved_guard` | A mount with twins has two processes for errands. The threads of all are summed against the same 1,500, and all are starved. | As strict. |
+| `larkfs_restart_keeps_all_that_programs_hold_and_renews_the_keeper` | The node must end with as many children as it began with, which is one or two. It had to have one. | As strict about a leak. A needless second child from the start would now pass. |
+| Two drills, the differential test and `streams` | Some of their nodes ran without twins while those were the default. That was taken out again. | As strict, and now as they were. |
+| `kernel/twins.py` | All of its cases are listed, and it has new ones. | Stricter. |
+| The model of a twin in `lab/kernel` | It tells a twin's size, and can raise it. | As strict. |
+| `readers_before_a_writer.py`, `store_writes_zeroes.py` | Each has a form with twins, which is open. The first kills its programs once it has failed. | As strict. The old forms keep their limits and workloads. |
+| N442's test in `locks.rs` | It has two more forms. | Stricter. |
+| `upgrades.rs` | It opens the disks of level 8, with a restore under way. | Stricter. |
+| `the_doctor_needs_no_options` in `packaging/test` | The finding about a virtual machine must be a note, and the rest `ok` as before. | As strict. Any warning still fails it. |
+| The rest of `packaging/test` | Machines run with and without twins, and go back to the former package across a reboot too. | Stricter. |
+| `scripts/on-kernel` | An idle guest's clock follows the host's, where it leapt to its next timer. | As strict. No scenario or limit has changed. |
+
+## The emulated clock raced while the guest waited for a file
+At 8a9487c8, `so_it_is_on_linux_6_12` failed in a whole run: `larkfs keygen` gave "no answer in 120s". Nothing had hung. The guest powered down at 273 s of its own clock, in a suite that took 172 s.
+
+With `-icount sleep=off`, QEMU moves an idle guest's clock straight to its next timer. A guest that waits for the host to read a file over 9p is idle too, so its clock races for as long as the host takes. `keygen` is the first to read the program, which has 206 MB.
+Twelve guests on a busy host had counted 9 to 187 s when their command began, all but 2 s of it idle. Entropy was the wrong guess: the guest gathers it during `keygen`, in under 1 s.
+
+To force it, a library preloaded into QEMU delayed one read of the program by 1 s.
+
+| | `sleep=off` | `sleep=on`, chosen |
+|---|---|---|
+| `keygen` alone with the first read delayed, by the guest's clock | 2,500 s | 1.9 s |
+| Both tests with the first read delayed, probably inside `exec`, before the limit begins | Pass | Pass |
+| Both tests with the eighth read delayed | Fail, with the same message | Pass |
+| A whole test, by the guest's clock | 204 and 399 s | 23 to 24 s |
+| The same, by the host's | 95 s | 114 to 120 s |
+
+With `sleep=on` the two tests passed 28 runs of 28, six of them with three guests to a core, and the long one on 6.12 passed once. No limit or scenario changed, and the verdict is in the table above: as strict.
+A busy guest still counts instructions. But a host that stalls an idle guest for longer than a lease can now let that lapse, as in every test on a real cluster. The load of 500 in [sigbus.md](sigbus.md) was not tried.

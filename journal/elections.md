@@ -19,7 +19,7 @@ Held by tests, in simulated time with 1 ms disks:
 | Event | New leader within |
 |---|---|
 | the map says that the leader is down | 30 ms |
-| one complaint, to any follower, about a silent leader | 600 ms |
+| one complaint, to any follower, about a silent leader | 300 ms |
 | a clean stop, including the next commit | 30 ms |
 | a leader that can send but not hear, from its next proposal | 2 s |
 | 100 complaints about a healthy leader; one follower cut from it | no election |

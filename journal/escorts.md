@@ -79,4 +79,8 @@ A second, short path through that function would have to repeat its dozens of co
 A lone save cannot reach its target of 80 ms by any round trip. Only this kernel, on virtual machines, was timed. Real cores wake sooner, so they should gain less.
 
 ## A race that a reader found
-It was only read, and its window is microseconds. During a lapse the node notes a borrower, the keeper finds ordinary terms and clears the note, and the node then lends. That thread keeps a nice value of -10. The cure is for the stream to end its own thread's loan, whatever the note says.
+It was only read, and its window is microseconds. During a lapse the node notes a borrower, the keeper finds ordinary terms and clears the note, and the node then lends. That thread keeps a nice value of -10. The stream now ends its own thread's loan, whatever the note says.
+Only a node that then dies within that one stream can still leave the loan behind.
+
+## No escort for other users
+The limit on real time was read with `prlimit`, which needs `CAP_SYS_RESOURCE` for another user's process. A node in a container may lack that, and so escorted only root. Every benchmark ran as root, and none showed it. It now reads `/proc/TID/limits`.

@@ -30,4 +30,26 @@ from it a varying number of times. So each drill and each recorder gets a seed o
 
 The cost is about 90 calls in the product's source, which a reader must skip. Of the 32 bugs in the deleted mount and client, three fitted the other client as they were. One more bug, `changes-bear-no-stamp`, was caught only by the deleted client.
 
-**These have no fail point in today's mount yet,** so nothing shows that its checks would catch them: `changes-name-no-caller`, `close-clears-a-loss`, `dirty-pages-dropped`, `displaced-holders-stay`, `dsync-ignored`, `exit-does-not-wait`, `failed-saves-wait-for-viewers`, `fsync-needs-a-writer`, `full-cluster-buffers`, `guard-sleeps`, `kernel-keeps-rights`, `kernel-misses-growth`, `killed-changes-are-resent`, `late-stores-unchecked`, `losses-are-forgotten`, `lost-locks-stop-nobody`, `names-vouch-for-lost-writes`, `neighbours-take-lost-locks`, `programs-not-held`, `queued-writes-overtaken`, `recalls-are-obeyed-again`, `refused-writes-stay`, `restarts-forget-locks`, `stale-memory-is-trusted`, `stop-saves-nothing`, `stores-are-left-behind`, `unlock-before-saving`, `unlock-saves-one-file`, `writes-before-listing`. Some concern only deleted machinery.
+**These have no fail point in today's mount yet,** so nothing shows that its checks would catch them: `changes-name-no-caller`, `close-clears-a-loss`, `dirty-pages-dropped`, `displaced-holders-stay`, `dsync-ignored`, `failed-saves-wait-for-viewers`, `full-cluster-buffers`, `guard-sleeps`, `kernel-keeps-rights`, `kernel-misses-growth`, `killed-changes-are-resent`, `late-stores-unchecked`, `lost-locks-stop-nobody`, `names-vouch-for-lost-writes`, `neighbours-take-lost-locks`, `programs-not-held`, `queued-writes-overtaken`, `recalls-are-obeyed-again`, `refused-writes-stay`, `restarts-forget-locks`, `stale-memory-is-trusted`, `unlock-saves-one-file`, `writes-before-listing`. Some concern only deleted machinery.
+
+## The planted bugs after the work on speed
+`lab/sim/planted/run` ran at 4f3068ff with `SEEDS=200`, and without `--mounts`. Of its 104 bugs, 97 were caught. The tests missed two.
+
+| Bug | Why | Now |
+|---|---|---|
+| `merged-pages-unchecked` | It turned off the check of `Write::Expect`, which only the former mount sends. | It leaves out the version that today's merged pages expect. |
+| `closed-locks-fence-their-file` | Its test needs a new `open` to come before the loss of the lock, and left that to a race. | The test also has a form in which the `open` has returned before the cut. |
+
+**Five are not known to be caught,** since the run had too little time for the usual 2,000 seeds.
+
+| Bug | State |
+|---|---|
+| `snapshots-ignore-intents` | Missed in 200 seeds. It used to take about 70, so the simulator may have grown weaker. |
+| `snapshots-return-early`, `unlock-too-much` | Missed in only 12 seeds. The first used to take 24. |
+| `transactions-span-epochs` | Two seeds of 12 failed, but were not run again without it. |
+| `audience-stays-old` | Not run. It needs `--mounts`. |
+
+Six bugs of the former mount have fail points again: `exit-does-not-wait`, `fsync-needs-a-writer`, `losses-are-forgotten`, `stop-saves-nothing`, `stores-are-left-behind` and `unlock-before-saving`.
+`exit_does_not_save.py` judges an exit by reading the file on another machine, which itself has it saved. So `exit_before_its_save.py` demands that the program does not end while nothing can be saved.
+
+**The runner takes any failure of a named test for a catch.** Two wrong forms of the mended test were so reported. Run a changed test without its bug too.

@@ -81,7 +81,7 @@ That was borne out. Twelve uncapped nodes on four cores of a busy host, with 50 
 With saves in calls of 1 MiB they cost 3.3 to 3.7 before, and 2.9 to 3.8 after. Switched within [one running peak](saves-before-reads.md), a GB cost 2 to 10% less.
 In the profile of the mix, clearing new pages takes 13%, the cipher 6%, our copies 3% and checksums 1%. No other function of ours takes 1%.
 
-**Behind a round trip of 2 ms, chunks do not grow at all.** With `scripts/long-wire.c` and links of 2 Gbit/s, a MB took 10.8 requests against 11.5, where a round trip of 1 ms gave 5.0 against 11.7. The studio's machines are that far apart.
+**Behind a round trip of 2 ms, chunks do not grow at all** in the lab. [On real machines they do](chunks-on-real-machines.md). With `scripts/long-wire.c` and links of 2 Gbit/s, a MB took 10.8 requests against 11.5, where a round trip of 1 ms gave 5.0 against 11.7. The studio's machines are that far apart.
 A run of flights includes a round trip, and the least window is too short to hide it, so the link seems to carry under 87 MB/s. That window, trimmed to 192 KiB, probably also explains the studio's 13 MB/s for each render.
 To subtract the quickest flight's time can overestimate a link without bound, and a node on the same machine makes that time nearly nothing. The kernel's least round trip for each connection would do. Neither was built.
 

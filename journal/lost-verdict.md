@@ -31,3 +31,16 @@ very probably the same. It is not proof: a run can fail for two reasons.
     cargo build --release --workspace && scripts/scale --nodes 1000 --cache 16MiB --dir /var/tmp/scale deaths
 
 Two later tries of that command did not get a cluster. With 46 GB free, the disk was full at the 875th node. With 75 GB, the lab panicked as it started a thread; probably 1,000 nodes and their keepers need more than Linux's default of 32,768 process ids.
+
+## Three runs at 1,000 nodes
+That disk was filled by the nodes' ballast, which is a sixteenth of `--capacity`. With `--capacity 192MiB` the step fits a machine of 32 cores, 64 GiB of memory and 32 GiB of disk. Raise `kernel.pid_max` and `fs.fanotify.max_user_groups` first. These ran at 4f3068ff.
+
+| Run | Calls checked | Verdict | Longest call of the peak | Healthy nodes lost leases (B7) |
+|---|---|---|---|---|
+| 1 | 202,407 | Every promise held | 91 s | Yes |
+| 2 | 199,270 | **469 violations,** in two files | 19 s | Yes |
+| 3 | 192,619 | Every promise held | 18 s | No |
+
+The second is N505, a bug of twins, which did not exist at `9907609d`. Only its verdict was kept, but a file's digest is the exclusive or of its words' digests. So we could search for the range that explains the difference.
+In all three digests of one file it was the last page of a write, which a hole should have cleared. That led to `hide_hole`, and to a case that needs no fault: 186 holes of 200 kept old bytes with a twin, and none without.
+The other file's verdict lacks its early edits, and was not decoded. It too ends with a hole beside a reader. The step has not been repeated since that fix.

@@ -56,7 +56,7 @@ The logs of the first three rows were not kept, so those rows, and the first sev
 | Wrong answer | A check, at fa18921d | A program wrote a draft and renamed it while still open. Its node crashed in between, and the `rename` published an empty file. | Cured by 548cbaa9 |
 | Wrong bytes | `hail away` 211210, at 548cbaa9 | During a clean stop, an append through io_uring was cut short, and a damaged record stayed in the shared log. | **Open** (W9), and not traced |
 | Slowness | Two checks, at a703858d and a load of 700 to 1,500 | `larkfs restart` took 22 s, and its node lost two locks. `fsck` gave no answer in 20 s. | Put down to the load, and not traced |
-| None | Narrow 873621018, and `sim --kernel` seed 937814043 | Each demanded more than the semantics promise. | [The tests were mended](checking.md#changes-to-tests-since-release-02) |
+| None | Narrow 873621018, and `sim --kernel` seed 937814043 | Each demanded more than the semantics promise. | [The tests were mended](checking.md) |
 
 - **A clean hour is weak evidence.** 200c5ebe and 06494c87 each had one, and the second had a hang that 3 plain rounds of 138 met. Narrow rounds found every wrong end and wrong byte of the stress from 6aa1fab5 on.
 - **So is one pass of the cases.** W13 and L18 each passed a whole run with their bugs in place. Run them on a crowded host too.
@@ -134,7 +134,7 @@ This is history. The stress gave wrong bytes in 3 rounds of 66, and the differen
 | `operations`, `cluster`, `bad_input`, `bench`, `loopback` | 6bf452da | Pass. |
 | `restarts.py`, `contract.py`, `keeper.py` | f0d67b10 | The first passes. One scenario of the second failed (below). The third ran out of the run's time after eight passes. |
 | [The peak](new-mount-at-the-peak.md) | 093ca68b | Passes, by its author's runs. |
-| The 386 cases that were `fixed` at ea180212 | | Not run as a whole in this check. [on-new-mount](../lab/bugs/on-new-mount) has those that still fail. Its marks `contract` and `gone` were [read one by one](checking.md), and six were wrong. |
+| The 386 cases that were `fixed` at ea180212 | | Not run as a whole in this check. `lab/bugs/on-new-mount` has those that still fail. Its marks `contract` and `gone` were [read one by one](checking.md), and six were wrong. |
 
 ### Its failures
 | Harm | Seed | What happens | Since then |
@@ -213,7 +213,7 @@ Run a case with `LARKFS_NEW_MOUNT=true lab/bugs/run WORD`, and a scenario with `
 `syncfs` still saves nothing. The mount asks for `FUSE_HAS_SYNCFS`, which Linux 7.3 does not offer.
 
 ### The fixed cases
-[on-new-mount](../lab/bugs/on-new-mount) names each case that is not run, with its reason. [checking.md](checking.md#changes-to-tests-since-ea180212) says which of the passing ones were changed, and how.
+`lab/bugs/on-new-mount` names each case that is not run, with its reason. [checking.md](checking.md#changes-to-tests-since-ea180212) says which of the passing ones were changed, and how.
 
 | Bug | Pass | Contract | Gone | Fail |
 |---|---|---|---|---|

@@ -839,3 +839,90 @@ After each of 28 imports, every file was a whole version that the source had had
 | 39da6a26 | It brought in N451. Its other two parts do what they say. |
 | 190f6dbd | It takes 5e4670be back, and lists the bug that returns. |
 | 9398c6c5 | Looser, and accepted. The excuse is still needed after 39da6a26, since one process locks several counters. Like that of the calls under a lock, it takes any unnamed error, and does not ask whether a lock was held. |
+
+## Five single rows, tried by somebody else
+A model that wrote none of their fixes tried each once, on three real nodes at 4f3068ff. Nothing broke.
+
+| Row | What was tried | Result |
+|---|---|---|
+| N114 | Three programs, each running on two machines, are restored: to a script, to another program, and behind a symbolic link. | All six ran on, and ended rightly. |
+| N151, N153 | A file of 20 MB under a quota of 24 MiB is restored in place from a tiny, a shorter and a longer version, each of many extents, beside a reader elsewhere. | The reader saw no zero, and all three ended equal to the snapshot. |
+| N171 | A user restores read-only directories with files of five modes and a hard link. | What he could read came back. The rest was refused by name, as was an overwritten file of mode 444. |
+| N173 | Thirteen doubtful lines of configuration. | Ten were refused with a reason. `100mb`, `%H` and a size with a comment after it were taken. |
+
+We found no record of such an attempt for K25, K32, K40, N126, N167 to N169, N172 or N174.
+
+## New and emptied files, for release 0.3.0
+A model that wrote none of the product wrote a new recorder, aimed at [twins](twins.md). It and its checker share no code with larkfs, and are not in this repository.
+
+- **Clusters** had six stores with default settings, from a development build, on five cores of a host whose load reached 1,300. Each disk was an ext4 that drops what was not synced when its machine loses power.
+- **Faults** were pauses, three kinds of cut, crashes, stops, `larkfs restart` on one machine or all, killed jobs, emptied disks, two faults at once, and a loss of power on one machine or all. Upgrades began from both mounts of 0b44131a.
+- **Writers** make or empty a file, and write up to 50 MB in calls of 8 bytes to 13 KB. Most are not root. In between they patch, scatter, append, truncate, punch, copy, store, lock, fork, rename, open the file again, or write to it from another machine.
+- **Followers** on every machine use `read`, `O_DIRECT`, mappings, `sendfile` and `stat`. From seed 48011 on, some never rest.
+- **Browsers,** from seed 48024 on, look at directories that their machine has made and another saves in, just as it is cut off. That is aimed at [residents](residents.md).
+
+Each file has one sequence of changes. A look must show, word by word, a state between the last that was saved or seen before it began and the last that had begun before it ended.
+A look with `O_DIRECT` must show a single state. So must the last looks, which are made on all machines, and again after a loss of power that leaves two of them off.
+
+| | With twins, 4f3068ff to their first cures | Without, on the work before the release | **e4ec02c1, with level 8 pinned** |
+|---|---|---|---|
+| Seeds | 48001 to 48018, 48020 | 48019, 48021, 48022, 48024 to 48029 | 48101 to 48104, 48106 to 48108, 48110 |
+| Runs, and upgrades among them | 19, and 2 | 9, and 1 | 8, and 2 |
+| Calls, and faults | 3,074,684, and 223 | 837,847, and 111 | 1,756,485, and 107 |
+| Files written, and those whose machine was struck meanwhile | 13,727, and 2,337 | 3,229, and 206 | 6,356, and 1,169 |
+| Confirmed saves | 26,074 | 7,100 | 12,438 |
+| Looks at files, and at directories | 1,062,116, and none | 350,973, and 56,844 | 828,536, and 51,593 |
+| Losses and wrong answers | N460, N481, N482, N484, N505 | N482, before its cure | **None** |
+| Longest call on a healthy node, but for waits for a lock | 3.7 s | 3.9 s | 3.7 s |
+
+The first two counts of faults include 13 and 10 idle turns, in runs on full disks. A restart of all machines counts for every file that was written during its turns.
+[The studio's recorder](#after-the-switch-to-one-mount) ran without twins, once before e4ec02c1 and once on it (48023 and 48105). It made 128,120 calls under 42 faults, with no loss and no wrong answer, and its longest wait on a healthy node was 3.5 s.
+
+**The checker can fail.** A clean record was spoiled in twelve ways, one at a time: a lost end, zeroes, foreign bytes, an old header, an old look, a size, a lost name, a repeated count, a gap in an unfinished file, and a directory's file, listing and time. Each was reported.
+
+| Promise | What was judged on e4ec02c1 |
+|---|---|
+| P1, P2 | Each confirmed save, and the writes of killed jobs. What a crash leaves must be a prefix. |
+| P3, P4, P5 | Every look, as above. That includes `O_DIRECT`, truncations and holes. |
+| P6, P7 | Another machine's bytes in the same page, shared logs, refused writes, and a killed job's file that another machine saves. |
+| P8, P10, P11 | Renames while open, listings, directories' times and moves, replaced files, and a count under a lock. |
+| P13, P14 | Snapshots, restores and backups, in one run. Quotas refused 658 calls in another, and never a `close`. |
+| P15, P16, P18, P20, P22 | Errors, hangs, `ok` after healing, and one run on full disks. |
+| P17 | Only its 5 s. |
+| P19, P23 | Restarts in turn, and upgrades. |
+
+Not judged: throughput and 1/N, the 500 ms of P17, the scrub, rights (P9), databases under faults (P12), drains, lost data (P21), zones, Samba, slow links, more than six nodes, and any kernel but 7.3. So N500, which 7.3 does not show, could not be met.
+
+### Finds
+None of the first five needs a fault.
+
+| Id | Without twins too | What showed | Outcome |
+|---|---|---|---|
+| N505 | No | A hole kept its old bytes. It had been found already, and the recorder showed it only once followers never rested. | Fixed. Not seen in the six later runs that had twins and holes. |
+| N460 | No | `fsync` and `close` did not save stores. It had been found two minutes earlier, for `fsync`. | Fixed. A forced case failed in 56 tries of 120, and then in none of 300. |
+| N481 | No | A file was opened for reading just as it was emptied, and then read with its old size and zeroes. It was one look among a run's 573,312 calls. | Fixed. A forced case failed in 4 tries of 300, and then in none of 500. |
+| [N482](bugs/N482-direct-read-of-a-growing-file.md) | Yes, and in 0b44131a | One read with `O_DIRECT` had a later write without an earlier one. | Fixed, also for `readv` and `O_RDWR`. It still shows if `fcntl` adds the flag, which is a limit. |
+| N483 | Yes, and in 0b44131a | The holder of a write lease gets `SIGIO` from its own `ftruncate`, `fchmod` or `close` of a copy, on a descriptor with `O_RDWR`. That was so in 34 tries of 140, over all kinds of call. | Open, and not traced. An errand's `open` is the likely cause, as the guard's was in W35. |
+| N484 | Not in three runs | On a cluster that was filling up, `close` gave `ENOSPC` for accepted writes. That hit five files in two runs of four, each near a pause or a restart. | Open. It could not be forced without a fault. |
+
+Nodes that still ran 0b44131a gave two wrong answers during upgrades. One was N482. The other was a `sendfile` on its default mount that lacked an unsaved write after another reader had seen a later one (48009), and was not traced.
+
+With twins, 29 of 30 aimed cases held in 60 rounds each, and the other was N483. They do what tools do to a new file: run it at once, keep its times, watch its directory, link or remove it from another machine, and so on.
+
+### After e4ec02c1
+| Code | Seeds | Calls, and faults | Result |
+|---|---|---|---|
+| With "List a directory without its files if paths only lead through it" and "Pass a write's arguments to the writer as one value" | 48203 to 48205: browsers, the studio's recorder, and an upgrade | 342,472, and 36 | Nothing but N482, on a node that still ran 0b44131a. The longest wait was 2.5 s. |
+| A draft of the cure for N500, on a kernel that does not need it | 48201, 48202 | 227,219, and 15 | One killed job's unsaved writes were dropped. |
+
+**That drop (N485) is older than the draft, and cost nothing that was confirmed.** A job of root's was killed inside `close` on a machine that was cut off, while another user there lost a lock. Its file stayed empty.
+A thread that has ended cannot be told from a holder of the same user, and `User::counts_as` takes root for every user. The [limit](../docs/limits.md#other-programs-can-count-as-holders-of-a-lost-lock) had left root out, and now names it.
+Forced, it hit all eight of root's files and none of another user's eight, both at e4ec02c1 and in 0b44131a's trial mount. With no lost lock all were saved. So they were if the killed jobs were left as zombies, which misled our first two tries.
+Noting a writer's ancestry while it lives might end this case. That was not tried.
+
+### What the check itself got wrong
+- **The first seven runs with twins were clean, although the program had three wrong answers that need no fault.** Followers rested between looks, and a file had about two unusual calls. Short files with an unusual call after each write, beside readers that never rest, showed two of them in one run.
+- **Three runs meant for quotas never set one,** since the command's refusal of too small a size went unread. The count of refusals showed it. They count above as plain runs. Seed 48110 replaced them, and 48111 did so with twins, also cleanly.
+- It took a write with `RWF_DSYNC` for a save of earlier stores elsewhere in the file, and reported one old read in 48102. The manual promises that only of the write itself, so the rule was narrowed, and the same record judged again.
+- It reported a loss where a second descriptor had appended after a crash, to what was saved, while the first gave `EIO`. Such a file is now left unjudged until it is next emptied.
+- It reported a hang of a job that was still making synchronous writes on a full cluster.

@@ -73,7 +73,7 @@ Five nodes of a development build, on four cores of a busy host, under the check
 
 One run before the cure of the stall also had wrong bytes in a read, four seconds after a restart. That read overlapped its own machine's append, which was racing another machine's. We did not trace it.
 
-[mixed-versions.md](mixed-versions.md) has the runs with two builds, and [turns.md](turns.md#96-real-nodes-at-the-peak) those at the peak.
+[mixed-versions.md](mixed-versions.md) has the runs with two builds, and [turns.md](turns.md#figures) those at the peak.
 
 ## What is left
 - **The kernel's caches are emptied,** at 170 ms for each GiB of open files ([keeper.md](keeper.md)). With over about 8 GiB the pause misses the 2 s, and programs then fetch their pages again.

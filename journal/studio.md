@@ -62,3 +62,7 @@ Twenty seconds into each run, the machine of the council's leader was cut off, a
 
 ## Again, to see where the time goes
 **The question:** with a real round trip and two cores for each three nodes, do the machines compute, send, use their disks or wait, and who is last? On one host the nodes share a scheduler and a memory bus, and sending costs next to nothing, so it cannot say. The answer is in [where-the-time-goes.md](where-the-time-goes.md).
+
+## Again, with release 0.3
+**The questions:** does a rule for [long chunks](long-chunks.md) that works on one host also work behind a real round trip, on full cores? Twenty-four machines can say that.
+And does the release carry the whole peak, with a save p99 under 1 s? Its last run at full size was before the speed work, and showed a cost that grew with the cluster and that 24 nodes had hid. So that takes all 200 machines.

@@ -29,7 +29,7 @@ A replica that knew of later entries then reached them within 60 ms. The archive
 |---|---|---|---|
 | None | 610000372 | Buffered writes found no room, gave up their token, and were overtaken. Their program got `EIO`, where `ENOSPC` is promised | Cured: a file remembers why its writes were stranded. Test: `writes_that_found_no_room_and_are_then_overtaken_fail_for_lack_of_room` |
 | `--cramped` | 610045215 | Status rightly said `full`, and also advised on a store that had often been off | The simulator took that advice for a fault |
-| `--lone-fault 8`; `--sick --lone-fault 14` | 610051158; 610063347 | Saves of 6.1 and 5.02 s on overfull disks. Each was three writes, none of which waited over 2.3 s | [B5](bugs/B5-long-saves-on-full-disks.md#one-watermark-for-all-sizes-tried-and-worse), left |
+| `--lone-fault 8`; `--sick --lone-fault 14` | 610051158; 610063347 | Saves of 6.1 and 5.02 s on overfull disks. Each was three writes, none of which waited over 2.3 s | [B5](bugs/B5-long-saves-on-full-disks.md), left |
 | `--heavy` | 610079304 | No room for a repair, on disks of 8 MiB that were 123% full | [B4](bugs/B4-repair-never-ended.md), left |
 
 In the last, 9 MB of garbage could not be collected either. Metadata had filled six disks of nine, and we infer that the other three had too little to lend for a copy. A disk of 8 MiB has a reserve of 1 MiB, where one of 96 MiB or more has at least 12.
@@ -72,3 +72,23 @@ The simulator's operator does neither, and so waited in vain for `ok`. The check
 | 1140000706 | Nine machines of ten were put back to snapshots, and a replica of theirs took part before the tenth was heard. The tenth then waited with its later disk. | [L18](bugs/L18-the-council-is-gone.md) |
 | 1140000781 | All were put back to backups of different moments. One waited as a later disk, and its message said what to do. The simulated operator never follows that advice. | As [designed](two-histories.md). The check is left as it is. |
 | 1140000965 | The same, but the node first served for 45 s while status said `ok`, and waited only from its next start. We did not find which of its commits the others had forgotten. | N351, open |
+
+## Three seeds that had failed once
+The first two still failed at 4f3068ff. For each, a scratch build had the simulated operator do what status advises. The checks are left as they are.
+
+| Seed | Cause | Shown by |
+|---|---|---|
+| 4100000 | A node was stopped cleanly and never came back, on disks that were 80% full, as in 61002015 above. | After `forget`, status was `ok` in 3.9 s, and the seed passed. |
+| 4310022 | A node with a damaged disk came back empty, on disks that were 100% full. That is [B4](bugs/B4-repair-never-ended.md). The simulator makes room only if a machine is gone for good. | Once files were deleted, the seed passed. |
+| 3800044 | **Not traced.** It gave `ENOSPC` on empty disks, on a build from before N390's fix, and that is N390's symptom. | It passes at 4f3068ff with that fix and without, so its history has changed. |
+
+## 5,420 more, at 4f3068ff
+`lab/sim/sweep 1500000000 1000` ran in a development build, and `lab/sim/sweep 1510000000 4000` in the profile `sim`. The second ran out of time after 3,920, before `--disaster --retire` and `--fuzz`.
+Another 500 ran from 1520000000: 200 with `--disaster`, 200 with `--retire`, and 100 with `--fuzz`. None lost a saved file, and four failed.
+
+| Options | Seed | Cause |
+|---|---|---|
+| `--kernel` | 1510008033 | A `read` showed a write of its own machine that was waiting for room, and that failed 2 s later. That is the limit N177. The checker has no such exception for a write that is refused room, and we have not given it one. |
+| `--lone-fault 8` | 1510020635 | A save took 5.7 s on full disks, just after a pause, while 48 others were refused room. By that it is [N176](bugs/N176-saves-waited-for-a-count.md). |
+| `--snapshots --cramped` | 1510007790 | As 4100000. After `forget`, status was `ok` in 3.4 s, and the seed passed. |
+| `--zones 6 --nodes 12` | 1510017214 | As 710008613. A latecomer and a death left zones of 3, 2, 2, 2, 2 and 1, and the zone of three was taken down for good. |

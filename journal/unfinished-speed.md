@@ -9,4 +9,3 @@ To go on with one, cherry-pick its commits. Each series has its own journal entr
 |---|---|---|---|
 | A shared log's last page is evicted first (N182) | `869582ba` | In the model, 228–502 appends in 10 s to about 660. | Real cases. |
 | Ten shards share their replicas; status counts the spare machines | `322bbf3a` to `514406e6`; a coder for four parities in `4ab02274` | With 2% of 2,000 stores off, some shard has no majority in 5.5% of draws, where it was 43%. Data is no more available than before. | Seeds with faults, and an upgrade. |
-| The cures of the three bugs of [twins](twins.md) (N381 to N383), and the list of steps to turn them on | `64d30497` to `c7290856` | With twins on, the p99 through a silent death falls from 122–138 ms to 96–107. Small files take 20 to 45% longer, and writes after a second `open` five times as long. | It has passed `kernel`, `fs`, one drill and four seeds of the differential test. It lacks `make test` with twins on, and an upgrade. |

@@ -93,11 +93,56 @@ In the row of processor seconds, the tunnel, its link and most of `kworker` are 
 4. **Browsers pay for onlookers.** They ask the manager for each name, and take 2.5 times as long.
 5. **The last are on machines that are a sixth slower,** and the tail of packs is only a tenth of their time.
 
+## Release 0.3.0
+This is the full size again, 600 nodes on 200 machines, with the loss of power after 15 s. No run had an error or a wrong byte.
+The first three runs of the new program were worse than 0b44131a's, because of [a herd](herds-after-a-move.md). The table is from after that cure, `5ae38a21`.
+
+| | 0b44131a | 0.3.0 | 0.3.0 with twins |
+|---|---|---|---|
+| Save p99, s | 5.0, 6.2, 4.3 | 3.8, 3.7, 3.8 | 1.5 |
+| Its median, s | 2.2, 2.1, 1.9 | 1.6, 1.5, 1.5 | 0.8 |
+| Read and saved, GB/s | 8.3, 8.3, 8.8 | 10.5, 11.0, 10.3 | 11.8 |
+| The longest call, s | 4.5, 10.3, 7.6 | 95, 6.1, 4.3 | 6.6 |
+| Showing a directory, median, s | 0.19, 0.21, 0.20 | 0.54, 0.51, 0.49 | 0.76 |
+| Processor seconds for a GB | 35.2, 35.5, 32.9 | 28.6, 27.3, 28.8 | 24.2 |
+
+| | 0b44131a, its best run | 0.3.0, its best run | 0.3.0 with twins |
+|---|---|---|---|
+| Bare TCP into a machine: least / median / most | 78 / 165 / 231 MB/s, 86% busy | 78 / 165 / 231 MB/s, 86% busy | 78 / 165 / 231 MB/s, 86% busy |
+| Read + saved | 5.0 + 3.9 GB/s | 6.2 + 4.7 GB/s | 3.4 + 8.5 GB/s |
+| That, with parity, as a share of bare TCP | 30% of 33 GB/s | 37% of 33 GB/s | 42% of 33 GB/s |
+| Limit for a save | 0.38 s | 0.38 s | 0.38 s |
+| Limit for the first pack | 24.2 s | 24.2 s | 24.2 s |
+| The first pack: half / 90% / the last | 96.08 / 104.53 / 150.11 s | 86.13 / 96.31 / 174.58 s | 102.05 / 110.39 / 121.02 s |
+| A save: median / 90% / p99 / slowest | 1.89 / 3.09 / 4.29 / 7.30 s, of 4773 | 1.51 / 2.53 / 3.66 / 6.56 s, of 5826 | 0.82 / 1.09 / 1.54 / 4.04 s, of 10321 |
+| A save, 1 MiB calls: median / p99 | 0.63 / 2.15 s | 0.58 / 1.26 s | 0.79 / 1.46 s |
+| A save, 4 KiB calls: median / p99 | 2.57 / 4.80 s | 2.07 / 4.48 s | 0.88 / 1.62 s |
+| A save, 4-13 KB, patched: median / p99 | 2.42 / 4.31 s | 2.02 / 3.78 s | 0.79 / 1.52 s |
+| A save, 8 KiB calls: median / p99 | 1.65 / 3.41 s | 1.26 / 2.23 s | 0.83 / 1.56 s |
+| Calls in the quickest 90% of saves | write 1388, chmod 130, rename 77, create 64, close 40 ms | write 1071, chmod 168, create 52, rename 44, close 36 ms | write 424, chmod 201, close 73, create 56, rename 45 ms |
+| Calls in the slowest 1% | write 3921, rename 556, create 166, chmod 166, close 83 ms | write 3914, chmod 145, close 103, create 84, rename 52 ms | write 882, chmod 397, rename 198, create 158, close 126 ms |
+| Processors | computing 17%, in Linux 52%, stolen 15%, idle while a page is awaited 10%, idle 6% | computing 18%, in Linux 55%, stolen 16%, idle while a page is awaited 8%, idle 4% | computing 15%, in Linux 54%, stolen 16%, idle while a page is awaited 9%, idle 5% |
+| The median machine | sends 51 MB/s and writes 26 MB/s; disks are 6% busy | sends 62 MB/s and writes 32 MB/s; disks are 7% busy | sends 79 MB/s and writes 56 MB/s; disks are 10% busy |
+| Processor seconds for a GB | 32.9: tunnel 7.9, its link 6.0, fuse 4.0, net-receive 3.9, kworker 3.6, net-control 2.0, artists 1.4, lane 1.0, renders 0.7 | 27.3: tunnel 6.5, its link 4.9, net-receive 3.5, kworker 3.0, fuse 2.6, net-control 1.4, artists 1.0, lane 1.0, renders 0.8 | 24.2: tunnel 6.4, its link 4.7, kworker 3.1, net-receive 2.5, net-control 1.3, lane 1.3, artists 1.0, net-send 0.7, net-datagram 0.7 |
+| An artist's program | runs 8%, waits for a processor 17% | runs 7%, waits for a processor 11% | runs 8%, waits for a processor 29% |
+| The slowest 1% of saves | 48 on 34 machines, which have 16% of their time stolen, 1.03 of the median's bare speed, and send 0.93 of its bytes | 59 on 38 machines, which have 17% of their time stolen, 0.99 of the median's bare speed, and send 1.00 of its bytes | 104 on 45 machines, which have 18% of their time stolen, 0.99 of the median's bare speed, and send 0.73 of its bytes |
+| Those of them that met the death | 7 | 1 | 26 |
+| The last 10% of first packs | 40 on 25 machines, which have 17% of their time stolen, 0.97 of the median's bare speed, and send 0.78 of its bytes | 40 on 27 machines, which have 18% of their time stolen, 0.98 of the median's bare speed, and send 0.86 of its bytes | 40 on 28 machines, which have 19% of their time stolen, 0.98 of the median's bare speed, and send 0.77 of its bytes |
+
+`docs/results` has the records of the middle column. `earlier-figures/studio-0.3.jsonl` has the other runs' reports: three before the cure in turn with three of 0b44131a, and then the one with twins.
+
+**What it says.**
+1. **The p99 is ten times the limit, and it is all small calls.** The slowest saves spend 3.9 of 4.3 s in `write`. In calls of 1 MiB the p99 is 1.3 s. Neither the death nor slow machines make this tail.
+2. **The machines are busy.** They carry 37% of what bare TCP does, against 30%.
+3. **Twins bring the p99 to four times the limit,** and halve the reads, since artists save back to back.
+4. **One machine collapsed in the first run** (N530). From the start it sent 2 MB/s, its host took 30% of its time, the tunnel took most of the rest, and its three nodes spent 14 s on datagrams. We guess that probes and renewals multiply once answers are late, and keep it so. Its save took 199 s, and nobody else waited for it.
+
 ## What stands in the way
 | Obstacle | The measurement |
 |---|---|
-| Twins are off, for the reasons in [twins.md](twins.md). | A p99 of 2.8 to 3.2 s, against 1.2 with them |
-| With twins, a third of a save is the `chmod` that waits for the bytes to be stored, and an artist waits for a core three times as long as it runs. | 210 of 630 ms; 37% against 11% |
-| The cores are full, and half of their time is the tunnel's. Chunks stay at 64 KiB behind a round trip of 2 ms. | 8.7 of 17.8 s for a GB, with `kworker` |
-| A virtual machine's first touch of a page is dear. | 15% of one machine's samples were in handing out or clearing pages. |
+| Each small call is a round trip on full cores. Twins end that, but [can lose data](twins.md). | A p99 of 3.7 s, against 1.5 with them |
+| With twins, an artist waits for a core over three times as long as it runs, and a quarter of a save is the `chmod` that waits for the bytes to be stored. | 29% against 8%; 201 of 800 ms |
+| The cores are full, and half of their time is the tunnel's. [Longer chunks do not help.](chunks-on-real-machines.md) | 14.4 of 27.3 s for a GB, with `kworker` |
+| Browsers ask the manager for each name of a watched directory. | 0.5 s to show one, against 0.2 |
+| A virtual machine's first touch of a page is dear. | About a fifth of a busy manager's samples |
 | These kernels group threads by session, and `scripts/studio` gives each node its own. So the nice values of loans and of favoured saves count for nothing against other processes. | Not measured apart |

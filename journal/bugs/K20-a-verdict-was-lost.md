@@ -8,4 +8,4 @@ The checker failed at 1,000 nodes, and its verdict was lost.
 The evidence: `lost-verdict.md`.
 
 ## State
-Cause removed, never confirmed. No fix has been tried since, and `make test` has no test that is marked for it.
+Closed by [three more runs](../lost-verdict.md#three-runs-at-1000-nodes). Its likely cause was removed long ago, but what the lost verdict said can never be known.

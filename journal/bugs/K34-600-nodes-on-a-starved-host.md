@@ -8,4 +8,5 @@ At 600 nodes on a starved host, the default mount gave no result in 200 s. The n
 The evidence: `scale.md`, Both mounts at 600 nodes.
 
 ## State
-Seen once. No fix has been tried since, and `make test` has no test that is marked for it.
+It was never seen again, and is no longer among the known issues.
+The run without a result was on the former default mount (`machine/fuse` and `protocol/client`), which `675129bf` deleted. The other mount's lapses and its call of 28 s are B7, whose row now has that figure.

@@ -8,4 +8,5 @@ A database made no more progress after a pause.
 The evidence: `bugs/L25*`.
 
 ## State
-Seen once. No fix has been tried since, and `make test` has no test that is marked for it.
+It was never seen again, and is no longer among the known issues.
+It was seen on the former default mount, before the fix of [L25](L25-stale-shared-memory.md), and `675129bf` deleted that mount with its rules for databases (`machine/fuse` and `protocol/client`). The likely cause, a mutex of LMDB that was left locked, keeps its own row as L37.

@@ -8,4 +8,5 @@ With 22 starved clusters, none had ended after 200 s. Elsewhere a `sync` beside 
 The evidence: `bugs/H23*`, `second_pause.py`; `bugs/H25*`.
 
 ## State
-Seen once each. No fix has been tried since, and `make test` has no test that is marked for it.
+It was never seen again, and is no longer among the known issues.
+Both sightings were on the former default mount: the first in the notices that its guard sent for each recall, the second in `client/writer.rs` before the fix of H24. `675129bf` deleted both (`machine/fuse` and `protocol/client`). A node that is starved of processor time keeps its own row as B7.

@@ -19,3 +19,16 @@ Of 79 such failures of a storing program on real nodes, 2 were not logged, and n
 That model lacks the keeper's own answers to write-backs, the witnesses, and Linux's marking of a page as unfilled when a write to it fails. Reading found no fault in those, nor in the scenario's check.
 
 **Next.** Log each retirement of a vnode. Have the scenario read again, and say when the store and the save were made. That tells a loss from an old page on the reader's machine, and a store before the kill from one after the restart.
+
+## The scenario itself, without N431's fix
+We ran `jobs.py` with its own faults on real nodes at 4f3068ff, with each fence and retirement logged. N431's window was widened in both builds: witnesses were kept for 120 s, and not 5.
+
+| | Kills | Starts that inherited a retirement | Stores that were not saved |
+|---|---|---|---|
+| Without N431's fix | 28 | 14 | 0 |
+| With it | 12 | 0 | 0 |
+
+So the scenario's schedule does lead into N431's state, and the fix ends that. But no store was lost, which also takes a dirty page and an empty buffer at the kill. And of 37 fences for a lost lock only one was not logged, and a logged one followed it. The sighting has none in its log.
+That does not show that N431 was the cause, so the row stays. The sighting's own log is gone.
+
+Following up the marking of a page as unfilled found [N500](N500-a-killed-write-unfills-a-dirty-page.md), which the kernel of the sighting does not have.

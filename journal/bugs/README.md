@@ -1,6 +1,6 @@
 # Bugs
 
-One entry for each bug that has been worked on since `d214d2e`: how it showed, its cause, its fix, its tests and its cost. What is still open is in the README's [known issues](../../docs/known-issues.md).
+One entry for each bug that has been worked on since `d214d2e`: how it showed, its cause, its fix, its tests and its cost. What is still open is among the [known issues](../../docs/known-issues.md).
 [cost-of-fixes.md](../cost-of-fixes.md) times the fixes together.
 
 Under its title, each entry says who found the bug, by role. That line is about the bug as it first showed, and not about the forms that reviews found later.
@@ -231,6 +231,10 @@ The *first audit of the code* is the [hostile reading of `d214d2e`](../open-bugs
 - [N300](N300-a-32-bit-read-did-not-wait.md): A 32-bit program's `read` was taken for an `lseek`.
 - [N430](N430-a-store-was-not-saved.md): A store was missing straight after its `msync` or `fsync`.
 - [N431](N431-a-retirement-outlasted-its-vnode.md): After a crash, stores were dropped and `msync` succeeded.
+- [N391](N391-a-new-keeper-refuses-held-copies.md): A new keeper refuses the copies that the old one held.
+- [N441](N441-stores-without-room-are-dropped.md): Stores that find no room are dropped once another machine has changed their file.
+- [N482](N482-direct-read-of-a-growing-file.md): A read with `O_DIRECT` showed two versions of a growing file.
+- [N500](N500-a-killed-write-unfills-a-dirty-page.md): A killed `write` lets a fill overwrite a dirty page.
 - [K38](K38-a-repair-waited-for-ever.md): A repair waited for ever.
 - [K39](K39-no-council-after-swapped-disks.md): No council after swapped disks.
 - [K40](K40-a-mangled-record-panics-nodes.md): A mangled Raft message can make other nodes panic.

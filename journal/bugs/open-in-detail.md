@@ -155,7 +155,7 @@
 
 - **W13.** While a node is away, or is moving a directory itself, `/proc/PID/cwd` can give the old path of a directory that another machine has moved. So can `getcwd` in a program that is being debugged,
   and in any program if the guard gets no core in time, or for a moment after it is killed. Use relative paths. Test: scripts.
-  With no fault, `getcwd` can give `ENOENT` or an old path for a moment while its directory is [being moved or removed](../../docs/semantics.md#what-can-still-be-stale). Test: scripts, for `ENOENT` at a move.
+  With no fault, `getcwd` can give `ENOENT` or an old path for a moment while its directory is [being moved or removed](../../docs/semantics.md). Test: scripts, for `ENOENT` at a move.
 
 - **W41.** What is mounted on a directory of larkfs, such as a job's scratch disk, can be unmounted with no warning when another machine moves a directory above it. Programs then read and write what was beneath the mount.
   It takes a program on the mount's machine that looks at the old path during the move. Mount such things outside larkfs, and link to them. Test: scripts.

@@ -1,4 +1,4 @@
-//! Releases the newest level: records its definitions, which may then never change. See CONTRIBUTING.md.
+//! Releases the newest level: records its definitions, which may then never change, and prints its number. See CONTRIBUTING.md.
 
 use std::fs::File;
 use std::io::{self, Write};
@@ -7,6 +7,8 @@ use larkfs_formats::{Source, workspace};
 
 fn main() -> io::Result<()> {
     let source = Source::read(&workspace());
-    let path = workspace().join(format!("lab/formats/recorded/level-{}.txt", source.newest_level()));
-    File::create_new(path)?.write_all(source.record(false).as_bytes())
+    let level = source.newest_level();
+    let path = workspace().join(format!("lab/formats/recorded/level-{level}.txt"));
+    File::create_new(path)?.write_all(source.record(false).as_bytes())?;
+    writeln!(io::stdout(), "{level}")
 }

@@ -15,7 +15,7 @@ use larkfs_upgrade::{UpgradeError, upgrade};
 use larkfs_world::{Computer, World};
 use studio::*;
 
-const FORMATS: [u8; 5] = [1, 3, 4, 6, 7];
+const FORMATS: [u8; 6] = [1, 3, 4, 6, 7, 8];
 
 fn recorded<T: serde::de::DeserializeOwned>(name: &str) -> T {
     codec::decode(&larkfs_formats::recording(name)).unwrap()
@@ -92,6 +92,12 @@ async fn check_what_was_changing(fs: &Client) {
     fs.release(handle);
 }
 
+/// Nobody asks for it again, so it is the recorded reversion that finishes it.
+async fn check_what_was_being_restored(fs: &Client) {
+    let restored = read(fs, find(fs, Ino::ROOT, &format!("{UNSETTLED}restored")).await).await.unwrap();
+    assert!(restored == vec![&b"x"[..]; SIEVE_EXTENTS].join(&0), "it has {} bytes", restored.len());
+}
+
 async fn check_history(node: larkfs_node::Node) {
     let (history, dir) = (node.history(), find(&node.fs(), Ino::ROOT, MONDAY).await);
     let snapshot = history.catalog().await.unwrap().find(MONDAY).unwrap();
@@ -132,8 +138,12 @@ fn opens_whole(format: u8, ending: &'static str) {
     if format >= 6 {
         computers[3].run(check_history(nodes[3].clone()));
     }
+    assert_eq!(nodes[3].view().map().catalog.reserve_percent() == RESERVE_PERCENT, format >= 8);
     let fs = nodes[3].fs();
     computers[3].run(async move {
+        if format >= 8 && ending == "cut" {
+            check_what_was_being_restored(&fs).await;
+        }
         assert!(read(&fs, new_file).await.unwrap() == contents(50_000));
         empty(&fs, Ino::ROOT).await;
     });
@@ -166,6 +176,11 @@ fn a_cluster_of_0b44131a_opens_whole() {
     ["stopped", "cut"].into_iter().for_each(|ending| opens_whole(7, ending));
 }
 
+#[test]
+fn a_cluster_of_release_0_3_opens_whole() {
+    ["stopped", "cut"].into_iter().for_each(|ending| opens_whole(8, ending));
+}
+
 /// That program takes a directory only with its own level and fingerprint, which are these four bytes of the identity.
 #[test]
 fn a_directory_keeps_the_format_of_0b44131a_until_the_level_rises() {
@@ -182,6 +197,19 @@ fn a_directory_keeps_the_format_of_0b44131a_until_the_level_rises() {
     assert_eq!(formats(&computers), [vec![Level::NEWEST.0, 0, 0, 0]].into());
 }
 
+fn recorded_shard_keys(format: u8) -> BTreeSet<Vec<u8>> {
+    let mut keys = BTreeSet::new();
+    for ending in ["stopped", "cut"] {
+        let world = World::new(1);
+        let computers = computers_with(&world, &recording(format, ending).1);
+        for (group, batch) in computers.iter().flat_map(metadata_of) {
+            let rows = batch.iter().filter(|(_, value)| group != RaftGroup::Council && value.is_some());
+            keys.extend(rows.map(|(key, _)| key.to_vec()));
+        }
+    }
+    keys
+}
+
 #[test]
 fn the_recordings_hold_every_kind_of_record_that_a_shard_had() {
     let latest = String::from_iter(larkfs_shard::record_kinds().iter().map(|&(tag, _)| char::from(tag)));
@@ -189,19 +217,19 @@ fn the_recordings_hold_every_kind_of_record_that_a_shard_had() {
         let mut missing = BTreeSet::from_iter(latest.chars().filter(|&tag| !added_later.contains(tag)));
         // The recorder has not yet made the disks crowded enough for an open list to be saved.
         missing.remove(&'w');
-        for ending in ["stopped", "cut"] {
-            let world = World::new(1);
-            for (group, batch) in
-                computers_with(&world, &recording(format, ending).1).iter().flat_map(metadata_of)
-            {
-                for (key, _) in
-                    batch.iter().filter(|(_, value)| group != RaftGroup::Council && value.is_some())
-                {
-                    missing.remove(&char::from(key[0]));
-                }
-            }
+        for key in recorded_shard_keys(format) {
+            missing.remove(&char::from(key[0]));
         }
         assert_eq!(missing, BTreeSet::new(), "format {format}");
+    }
+}
+
+/// They are a reversion, the resident, and a disclaimer. A quiet time takes a kernel with mapped pages, which the recorder lacks.
+#[test]
+fn the_recordings_hold_the_kinds_of_record_that_level_8_has_added() {
+    let keys = recorded_shard_keys(8);
+    for start in ["v", "@o", "@d"] {
+        assert!(keys.iter().any(|key| key.starts_with(start.as_bytes())), "{start}");
     }
 }
 

@@ -10,7 +10,7 @@ use std::time::Duration;
 
 use futures::FutureExt;
 use futures::future::ready;
-use larkfs_base::{Bytes, Instant};
+use larkfs_base::{Bytes, Instant, Timestamp};
 use larkfs_vfs::{
     AccessMode, ErrandId, Fh, Finished, OpenFlags, Origin, ReadInto, Result, SystemCall, TwinMount, Vnode,
 };
@@ -190,6 +190,10 @@ impl TwinMount for HiddenMount {
         ready(self.creators.borrow_mut().remove(&origin.thread).then_some(false)).boxed_local()
     }
 
+    fn has_o_append(&self, _: Origin) -> Finished<bool> {
+        ready(false).boxed_local()
+    }
+
     fn make(&self, vnode: Vnode) -> Finished<Option<u32>> {
         let (lock, sending, size, pages, valid_until, version, is_setuid) = Default::default();
         let made = Twin { vnode, lock, sending, size, pages, valid_until, version, is_setuid };
@@ -206,18 +210,15 @@ impl TwinMount for HiddenMount {
     /// [`Linux::squeeze_twins`] stands for it.
     fn stream(&self, _: Vnode, _: Duration) {}
 
-    fn send_pages(&self, vnode: Vnode) -> Finished<Duration> {
+    fn send_pages(&self, vnode: Vnode) -> Finished<Option<Timestamp>> {
         let sent = self.run_on(vnode, async |thread, twin| thread.send_pages(twin, usize::MAX).await);
-        sent.map(|()| Duration::ZERO).boxed_local()
+        sent.map(|()| None).boxed_local()
     }
 
-    fn sync(&self, vnode: Vnode) -> Finished {
-        self.run_on(vnode, async move |thread, twin| {
-            let _locked = twin.lock.exclusive().await;
-            thread.send_pages(twin, usize::MAX).await;
-            let _may_have_gone =
-                thread.ask(async |vfs, origin| vfs.fsync_twin(origin, vnode, Fh::OF_ERRANDS).await).await;
-        })
+    fn evict(&self, vnode: Vnode) -> Finished<bool> {
+        let evicted =
+            self.run_on(vnode, async |_, twin| twin.pages.borrow_mut().retain(|_, (_, is_dirty)| *is_dirty));
+        evicted.map(|()| true).boxed_local()
     }
 
     fn write_through(&self, vnode: Vnode) -> Finished {
@@ -227,12 +228,12 @@ impl TwinMount for HiddenMount {
         })
     }
 
-    fn size(&self, _: Vnode) -> Finished<Option<u64>> {
-        ready(None).boxed_local()
+    fn size(&self, vnode: Vnode) -> Finished<Option<u64>> {
+        ready(self.twin(vnode).filter(|twin| !twin.is_setuid.get()).map(|twin| twin.size.get())).boxed_local()
     }
 
-    fn raise_size(&self, _: Vnode, _: u64) -> Finished {
-        ready(()).boxed_local()
+    fn raise_size(&self, vnode: Vnode, size: u64) -> Finished {
+        self.run_on(vnode, async move |_, twin| twin.size.update(|present| present.max(size)))
     }
 
     fn truncate(&self, _: Vnode, _: u64) -> Finished {

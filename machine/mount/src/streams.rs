@@ -60,8 +60,12 @@ impl Stream {
     /// No write has come in time, or another request has.
     pub fn note_gap(&mut self) {
         self.streak /= 2;
-        if self.has_loan.take().is_some() {
+        if let Some(has_loan) = self.has_loan.take() {
             self.escort.end();
+            // The keeper may have cleared the note just before the loan was made.
+            if has_loan {
+                self.borrower.store(self.thread, SeqCst);
+            }
             end_loan(self.borrower);
         }
     }
@@ -132,7 +136,12 @@ mod tests {
             assert_eq!(nice(), 0);
             stream.note_gap();
         }
-        let ends: [fn(&mut Stream); 3] = [Stream::note_gap, |it| it.note_write(0), |_| end_loan(&BORROWER)];
+        let end_with_no_note = |stream: &mut Stream| {
+            BORROWER.store(0, SeqCst);
+            stream.note_gap()
+        };
+        let ends: [fn(&mut Stream); 4] =
+            [Stream::note_gap, end_with_no_note, |it| it.note_write(0), |_| end_loan(&BORROWER)];
         for end in ends {
             write(&mut stream, STREAK_MIN);
             assert_eq!((nice(), std::thread::spawn(nice).join().unwrap()), (NICE, 0));

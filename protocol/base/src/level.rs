@@ -8,7 +8,7 @@ use serde::{Deserialize, Serialize};
 /// A set of layouts. A release that changes any layout has a new level.
 ///
 /// 1 and 3: disks that only the crate `larkfs-upgrade` reads. 4: commit ea180212, which called its messages version 5. 6: release 0.2.0.
-/// 7: commit 0b44131a. 8: not yet released.
+/// 7: commit 0b44131a. 8: release 0.3.0.
 #[derive(Debug, Clone, Copy, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
 pub struct Level(pub u8);
 

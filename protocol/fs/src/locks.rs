@@ -274,6 +274,9 @@ impl Locks {
     /// Saves every change that has been made on this machine, since a holder's heirs may run as any user, and may have
     /// ended. If the lock `is_going`, its writes that find no room are given up: they must not land under somebody else's.
     async fn save_changes(&self, user: User, locked: Ino, is_going: bool) -> Result<()> {
+        if larkfs_base::planted("unlock-before-saving") {
+            return Ok(());
+        }
         self.session.await_changes_of(User::ROOT).await;
         // A mapping is often an index, which programs read without the lock. So what it points to is saved first.
         let written = self.save_writes(user, locked, is_going).await;

@@ -12,7 +12,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::ops::Bound;
 
 use fixedbitset::FixedBitSet;
-use larkfs_base::{Ino, LeaseId};
+use larkfs_base::{Ino, LeaseId, NodeId};
 use larkfs_meta::{Name, Token};
 use slab::Slab;
 
@@ -24,6 +24,10 @@ pub(crate) struct Grants {
     tokens: BTreeMap<Token, Granted>,
     holders: Slab<Holder>,
     numbers: BTreeMap<LeaseId, usize>,
+    /// The manager's own node.
+    resident: NodeId,
+    /// The [`Token::Name`]s that it holds, which would take long to find among all those of a large directory.
+    residents_names: BTreeSet<Token>,
 }
 
 /// The grants of one token.
@@ -41,6 +45,10 @@ struct Holder {
 }
 
 impl Grants {
+    pub fn new(resident: NodeId) -> Grants {
+        Grants { resident, ..Grants::default() }
+    }
+
     /// How many tokens have a holder.
     pub fn token_count(&self) -> usize {
         self.tokens.len()
@@ -62,13 +70,16 @@ impl Grants {
         numbers.filter_map(|number| Some(self.holders.get(number)?.lease))
     }
 
-    /// The directory's names that have any holder.
-    pub fn names_in(&self, dir: Ino) -> impl Iterator<Item = &Token> {
+    pub fn residents_names_in(&self, dir: Ino) -> impl Iterator<Item = &Name> {
         let first = Token::Name(dir, Name::new(&[1]).expect("it is a name"));
-        self.tokens
-            .range(first..)
-            .map(|(token, _)| token)
-            .take_while(move |it| matches!(it, Token::Name(of, _) if *of == dir))
+        self.residents_names.range(first..).map_while(move |token| match token {
+            Token::Name(of, name) if *of == dir => Some(name),
+            _ => None,
+        })
+    }
+
+    pub fn is_held_by_resident(&self, token: &Token) -> bool {
+        self.holders_of(token).any(|it| it.node == self.resident)
     }
 
     pub fn insert(&mut self, token: &Token, lease: LeaseId, count: u64) {
@@ -80,10 +91,15 @@ impl Grants {
         granted.holders.grow_and_insert(number);
         granted.last_count = granted.last_count.max(count);
         holder.last_count = holder.last_count.max(count);
+        if lease.node == self.resident && matches!(token, Token::Name(..)) {
+            self.residents_names.insert(token.clone());
+        }
     }
 
     /// Forgets a grant, unless it may be later than `count`.
     pub fn release(&mut self, token: Token, lease: LeaseId, count: u64) {
+        let own_name =
+            (lease.node == self.resident && matches!(token, Token::Name(..))).then(|| token.clone());
         if let (Entry::Occupied(mut granted), Some(&number)) =
             (self.tokens.entry(token), self.numbers.get(&lease))
             && granted.get().holders.contains(number)
@@ -96,6 +112,9 @@ impl Grants {
             if granted.get().holders.is_clear() {
                 granted.remove();
             }
+        }
+        if let Some(name) = own_name.filter(|it| !self.is_held_by_resident(it)) {
+            self.residents_names.remove(&name);
         }
     }
 
@@ -117,7 +136,10 @@ impl Grants {
             granted.holders.difference_with(&numbers);
             granted.holders.is_clear()
         };
-        self.tokens.extract_if(step, has_no_other_holder).for_each(drop);
+        self.tokens.extract_if(step.clone(), has_no_other_holder).for_each(drop);
+        let mut names = std::mem::take(&mut self.residents_names);
+        names.extract_if(step, |it| !self.is_held_by_resident(it)).for_each(drop);
+        self.residents_names = names;
         if last.is_none() {
             for number in ended.iter().filter_map(|lease| self.numbers.remove(lease)) {
                 self.holders.remove(number);

@@ -22,7 +22,10 @@ const DISCLAIMERS_MAX: usize = 4096;
 const RETRACTIONS_PER_ENTRY: usize = 256;
 /// A directory in which the resident holds more names is its own.
 const KEPT_NAMES_MAX: usize = 16;
-/// What the resident has needed is left to it for this long, or a file that it shares would cost an entry at each turn.
+/// What the resident has needed back so often, with no longer pause, is left to it for a time. Otherwise a file that it shares
+/// would cost an entry at each turn.
+const SHARED_AFTER_NEEDS: u32 = 4;
+const NEEDS_PAUSE_MAX: Duration = Duration::from_secs(1);
 const SHARED_TIME: Duration = Duration::from_secs(30);
 
 /// The disclaimers that this manager has proposed, and not yet seen retracted.
@@ -30,7 +33,8 @@ const SHARED_TIME: Duration = Duration::from_secs(30);
 pub(crate) struct OwnDisclaimers {
     standing: RefCell<BTreeMap<Ino, Standing>>,
     changes: Cell<u64>,
-    needed_at: RefCell<Recent<Ino, Instant>>,
+    /// How many times in a row the resident has needed each back, and when the last was.
+    needs: RefCell<Recent<Ino, (u32, Instant)>>,
     are_too_many: Signal,
 }
 
@@ -53,6 +57,27 @@ impl OwnDisclaimers {
         if standing.len() > DISCLAIMERS_MAX {
             self.are_too_many.notify();
         }
+    }
+
+    fn note_need(&self, ino: Ino, now: Instant) {
+        let mut needs = self.needs.borrow_mut();
+        let earlier = needs.get(&ino).filter(|&(_, at)| now - at <= NEEDS_PAUSE_MAX);
+        needs.insert(ino, (earlier.map_or(1, |(count, _)| count.saturating_add(1)), now));
+    }
+
+    /// What the resident has needed in order to change it is shared at once, or each of its own saves would cost an entry more.
+    pub fn note_residents_change(&self, falsified: &BTreeSet<Token>) {
+        let mut needs = self.needs.borrow_mut();
+        for ino in falsified.iter().map(Token::ino) {
+            if let Some((_, at)) = needs.get(&ino) {
+                needs.insert(ino, (SHARED_AFTER_NEEDS, at));
+            }
+        }
+    }
+
+    fn is_shared(&self, ino: Ino, now: Instant) -> bool {
+        let needs = self.needs.borrow().get(&ino);
+        needs.is_some_and(|(count, at)| count >= SHARED_AFTER_NEEDS && now - at < SHARED_TIME)
     }
 
     fn oldest(&self) -> Vec<Ino> {
@@ -130,9 +155,7 @@ impl Manager {
         }
         let effects = draft.effects();
         let mut touched = BTreeSet::from_iter(effects.falsified.iter().map(Token::ino).chain(effects.born));
-        touched.retain(|ino| {
-            own.needed_at.borrow().get(ino).is_none_or(|at| self.host().now() - at >= SHARED_TIME)
-        });
+        touched.retain(|&ino| !own.is_shared(ino, self.host().now()));
         let disclaimers =
             Vec::from_iter(touched.into_iter().filter_map(|ino| self.disclaimer_of(draft.state(), ino)));
         for disclaimer in &disclaimers {
@@ -147,12 +170,17 @@ impl Manager {
         let (me, tokens) = (self.view.me(), self.tokens.borrow());
         let attr = state.attr(ino).ok().filter(|attr| attr.nlink > 0)?;
         if let Some(standing) = self.own_disclaimers.standing.borrow().get(&ino) {
-            return (!standing.is_going).then(|| standing.disclaimer.clone());
+            // It may only come to cover more. A name that the resident has been granted since must be retracted.
+            let mut disclaimer = standing.disclaimer.clone();
+            if let Some(kept) = &mut disclaimer.kept_names {
+                kept.retain(|name| tokens.is_held_by_resident(&Token::Name(ino, name.clone())));
+            }
+            return (!standing.is_going).then_some(disclaimer);
         }
         let (needless, kept_names) = match attr.kind {
             Kind::Directory => (
                 vec![Token::Listing(ino), Token::Times(ino)],
-                Some(tokens.names_held(ino, me, KEPT_NAMES_MAX)?),
+                Some(tokens.residents_names(ino, KEPT_NAMES_MAX)?),
             ),
             _ => ([Token::Inode, Token::Map, Token::Size, Token::Pages].map(|it| it(ino)).into(), None),
         };
@@ -181,7 +209,7 @@ impl Manager {
         let is_disclaimed = |token: &&Token| {
             standing.borrow().get(&token.ino()).is_some_and(|it| it.disclaimer.covers(token))
         };
-        let needed = Vec::from_iter(tokens.iter().filter(is_disclaimed).map(Token::ino));
+        let needed = BTreeSet::from_iter(tokens.iter().filter(is_disclaimed).map(Token::ino));
         let must_confirm = {
             let standing = standing.borrow();
             is_missing && self.own_disclaimers.changes.get() > 0
@@ -189,10 +217,12 @@ impl Manager {
         };
         if must_confirm || !needed.is_empty() {
             self.host().meters().add("manager_resident_confirmations", 1);
-            needed
-                .iter()
-                .for_each(|&ino| self.own_disclaimers.needed_at.borrow_mut().insert(ino, self.host().now()));
-            self.retract(&needed).await?;
+            // Answers that wait for the same retraction are one need.
+            let is_going = |ino: &Ino| standing.borrow().get(ino).is_some_and(|it| it.is_going);
+            for &ino in needed.iter().filter(|ino| !is_going(ino)) {
+                self.own_disclaimers.note_need(ino, self.host().now());
+            }
+            self.retract(&Vec::from_iter(needed)).await?;
         }
         Ok(())
     }

@@ -218,6 +218,7 @@ impl Vfs {
         let reply = self.impose(origin, vnode, vnode, changed?);
         if set.size.is_some() {
             self.note_that_writes_will_ask(vnode);
+            self.lengthen_twin(vnode, reply.attr.size).await;
             self.resize_twin(vnode, reply.attr.size).await;
         }
         Ok(reply)

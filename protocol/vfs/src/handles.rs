@@ -2,7 +2,7 @@
 //!
 //! A file's handle that can read is **cached**, and one that cannot is **direct**. A direct read pins its buffer, which may be a
 //! page that a sweep is about to drop, and mapping a direct handle drops all pages. A cached write is in the pages before the
-//! node has been asked.
+//! node has been asked. A program that asks for `O_DIRECT` has those drawbacks anyway, and gets a direct handle.
 
 use std::cell::RefCell;
 use std::collections::{BTreeMap, BTreeSet};
@@ -33,8 +33,10 @@ impl OpenFlags {
         // Otherwise each call through io_uring at the handle's position would repeat or overwrite the one before.
         let is_safe = abilities.advances_direct_files;
         match self.access {
-            AccessMode::ReadOnly => false,
             AccessMode::WriteOnly => is_safe || self.append,
+            // Through a cached handle, Linux completes a short direct read from the pages if the file has grown meanwhile.
+            _ if self.uncached => is_safe && abilities.maps_direct_files,
+            AccessMode::ReadOnly => false,
             // A cached append is copied into the pages at the kernel's end, wherever it will land.
             AccessMode::ReadWrite => is_safe && self.append && abilities.maps_direct_files,
         }

@@ -114,6 +114,9 @@ pub struct OpenFlags {
     pub no_atime: bool,
     /// The file is being opened by `execve`.
     pub exec: bool,
+    /// `O_DIRECT`. A successor is not told, and allows for either kind of handle.
+    #[serde(skip)]
+    pub uncached: bool,
 }
 
 #[derive(Debug, Clone, Copy, PartialEq, Eq)]

@@ -263,7 +263,10 @@ impl Vfs {
             pages.writing.pauses.first_piece.set(first_piece);
             let is_saved_apart = may_be_first && place == Place::End && saving == Saving::Now;
             let wanted = is_saved_apart.then(|| self.client.want_write(vnode.ino()));
-            let written = self.client.write_unannounced(handle, place, data, revoke, saving).await?;
+            let written = self
+                .client
+                .write_unannounced(handle, larkfs_fs::Write { place, data, revoke, saving })
+                .await?;
             // Otherwise the `FSYNC` that follows waits for that.
             must_be_announced = written == Written::Committed && !(flags.sync && is_cached);
             wanted.into_iter().for_each(|wanted| self.keep_token_for_rest(&pages, wanted));
@@ -399,6 +402,7 @@ impl Vfs {
         let _locked = (pages.writing.former_ends.begin_request(), pages.writing.pauses.idle());
         pages.writing.contest.end();
         self.rest_twin(vnode).await;
+        self.drain_twin(vnode).await;
         self.hear_witnesses(&pages).await;
         let append = pages.writing.awaiting_fsync.take().filter(|it| it.0 == origin.thread);
         let saved =

@@ -114,11 +114,12 @@ def threads_for_many_dirty_files(cluster, a, b, c):
         [map.store(0, b"s") for map in maps], time.sleep(1)
     os.mkdir(b), common.each(lambda name: save(f"{b}/{name}", b"old"), range(2000))
     storer = Program(store, id)
-    (guard,) = guards(cluster)
+    its_guards = guards(cluster)
+    assert its_guards
     cluster.signal(0, signal.SIGSTOP), time.sleep(12)
-    count = len(os.listdir(f"/proc/{guard}/task"))
+    count = sum(len(os.listdir(f"/proc/{guard}/task")) for guard in its_guards)
     cluster.signal(0, signal.SIGCONT), storer.go()
-    return count > 1500, f"the guard had {count} threads"
+    return count > 1500, f"the guards had {count} threads"
 
 
 def sent_descriptor(cluster, a, b, c):

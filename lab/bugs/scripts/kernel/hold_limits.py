@@ -91,7 +91,8 @@ def starved_guard(cluster, a, b, c):
     """The guard is ready to run, so the reserve does not stand in for it."""
     start = storer(a, b)
     program, store = Program(lambda: os.open(a, os.O_RDONLY), by_sendfile), start()
-    with starved(*guards(cluster)):
+    with contextlib.ExitStack() as stack:
+        assert [stack.enter_context(starved(guard)) for guard in guards(cluster)]
         cluster.signal(0, signal.SIGSTOP), save(b, NEW, 2000), program.go()
         found = program.answer(1)
     cluster.signal(0, signal.SIGCONT), store.go()

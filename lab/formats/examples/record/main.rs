@@ -6,8 +6,10 @@ mod studio;
 use std::process::Command;
 use std::time::Duration;
 
-use larkfs_base::{Bytes, Ino, KIB, codec};
-use larkfs_fs::{Access, Client, Kind, Lock, LockFamily, LockOwner, NewInode, Place, SetAttr, XattrMode};
+use larkfs_base::{Bytes, Epoch, Ino, KIB, codec};
+use larkfs_fs::{
+    Access, Attr, Client, Kind, Lock, LockFamily, LockOwner, NewInode, Place, SetAttr, XattrMode,
+};
 use larkfs_map::Order;
 use larkfs_node::{Node, Verdict};
 use larkfs_world::{Computer, World};
@@ -66,6 +68,7 @@ async fn make_history(node: Node) {
     }
     history.mark_as_scratch(make(&fs, dir, "frames", new(Kind::Directory)).await).await.unwrap();
     history.order(Order::Quota(dir, Some(1 << 30))).await.unwrap();
+    history.order(Order::Reserve(Some(RESERVE_PERCENT))).await.unwrap();
     let snapshot = history.take(Some(MONDAY.into()), true).await.unwrap();
     history.order(Order::NoteBackup(snapshot)).await.unwrap();
     fs.unlink(dir, MONDAYS_SIZES[1].to_string().as_bytes()).await.unwrap();
@@ -121,24 +124,39 @@ fn stop(world: &World, computers: &[Computer], nodes: &[Node]) {
     }
 }
 
-/// Amid transactions, a move of the cleaner's and a large truncation, with a lock held, a deleted file open, and a write unsaved.
+/// A file of so many extents that a change of all of them takes several commits.
+async fn save_sieve(fs: &Client, name: &str) -> Ino {
+    let name = format!("{UNSETTLED}{name}");
+    let (named, handle) =
+        fs.create(Ino::ROOT, name.as_bytes(), new(Kind::File), Access::Write).await.unwrap();
+    for at in 0..SIEVE_EXTENTS as u64 {
+        fs.put(handle, Place::At(2 * at), "x".into()).await.unwrap();
+    }
+    fs.fsync(handle).await.unwrap();
+    fs.release(handle);
+    named.ino
+}
+
+/// Returns the snapshot that has its contents, and the file as it is now.
+async fn empty_a_sieve(node: Node) -> (Epoch, Attr) {
+    let fs = node.fs();
+    let ino = save_sieve(&fs, "restored").await;
+    let snapshot = node.history().take(None, true).await.unwrap();
+    (snapshot, fs.setattr(ino, SetAttr { size: Some(0), ..SetAttr::default() }).await.unwrap())
+}
+
+/// Amid transactions, a move of the cleaner's, a large truncation and a restore in place, with a lock held, a deleted file
+/// open, and a write unsaved.
 fn cut_power(world: &World, computers: &[Computer], nodes: &[Node]) {
     let courts = [1, 2].map(|at| {
         let (fs, name) = (nodes[at].fs(), format!("{UNSETTLED}court-{at}"));
         computers[at].run(async move { make(&fs, Ino::ROOT, &name, new(Kind::Directory)).await })
     });
     assert_ne!(courts[0].shard(), courts[1].shard());
+    let (snapshot, emptied) = computers[1].run(empty_a_sieve(nodes[1].clone()));
     let fs = nodes[0].fs();
     let (sieve, handle) = computers[0].run(async move {
-        let (named, handle) = fs
-            .create(Ino::ROOT, format!("{UNSETTLED}sieve").as_bytes(), new(Kind::File), Access::Write)
-            .await
-            .unwrap();
-        for at in 0..1600 {
-            fs.put(handle, Place::At(2 * at), "x".into()).await.unwrap();
-        }
-        fs.fsync(handle).await.unwrap();
-        fs.release(handle);
+        let sieve = save_sieve(&fs, "sieve").await;
         let deleted = save(&fs, Ino::ROOT, "deleted", contents(20 * KIB)).await;
         fs.open(deleted, Access::Read).await.unwrap();
         fs.unlink(Ino::ROOT, b"deleted").await.unwrap();
@@ -148,7 +166,7 @@ fn cut_power(world: &World, computers: &[Computer], nodes: &[Node]) {
         fs.lock(handle, Lock { owner, range: 0..10, exclusive: true, pid: 7 }, false).await.unwrap();
         leave_garbage(&fs, make(&fs, Ino::ROOT, &format!("{UNSETTLED}garbage"), new(Kind::Directory)).await)
             .await;
-        (named.ino, handle)
+        (sieve, handle)
     });
     let moves = |it: &Computer| it.host().meters().read().counters.get("cleaner_segments_compacted").copied();
     let earlier_moves = Vec::from_iter(computers.iter().map(moves));
@@ -171,6 +189,8 @@ fn cut_power(world: &World, computers: &[Computer], nodes: &[Node]) {
         }
     }));
     world.run_for(Duration::from_millis(150));
+    let node = nodes[1].clone();
+    drop(computers[1].spawn(async move { node.history().revert(snapshot, &emptied).await }));
     let fs = nodes[0].fs();
     computers[0].run(async move {
         fs.put(handle, Place::At(100), "unsaved".into()).await.unwrap();

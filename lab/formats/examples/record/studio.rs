@@ -21,6 +21,10 @@ pub const BALLS: usize = 8;
 /// A pinned snapshot has a file of each size, by that name, in the directory of the same name. None is still as it was.
 pub const MONDAY: &str = "monday";
 pub const MONDAYS_SIZES: [usize; 3] = [101, 30_000, 300_000];
+/// A sieve has an `x` at every other byte, so many times.
+pub const SIEVE_EXTENTS: usize = 1600;
+/// For the history, since level 8.
+pub const RESERVE_PERCENT: u8 = 17;
 
 /// One node's files, by name.
 pub type Files = BTreeMap<String, Bytes>;

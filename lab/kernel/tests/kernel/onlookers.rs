@@ -78,3 +78,39 @@ fn nor_for_the_lease_of_one_that_had_managed_the_directory() {
     assert!(time_of_save(save, true, |_| ()) < Duration::from_secs(1));
     assert!(time_of_save(save, true, |it| it.run(browse)) < Duration::from_secs(1));
 }
+
+#[test]
+fn nor_for_a_lister_just_after_the_directory_has_changed_managers() {
+    let (world, [.., maker, artist, victim]) = cluster();
+    maker.run(async |it| it.mkdir("shot").await.unwrap());
+    world.isolate(&maker.computer);
+    for version in ["one", "two", "three"] {
+        save(&artist, version);
+        victim.run(browse);
+        world.run_for(LEASE_ENDS);
+    }
+    world.heal();
+    world.run_for(SAVE_GAP);
+    victim.run(browse);
+    world.isolate(&victim.computer);
+    let began = world.now();
+    save(&artist, "four");
+    assert!(world.now() - began < Duration::from_millis(100));
+}
+
+#[test]
+fn nor_for_one_that_had_just_walked_through_the_directory() {
+    let (world, [.., walker, artist, browser]) = cluster();
+    artist.run(async |it| it.mkdir("shot").await.unwrap());
+    for version in ["one", "two", "three"] {
+        save(&artist, version);
+        browser.run(browse);
+        world.run_for(SAVE_GAP);
+    }
+    walker.run(read);
+    world.run_for(Duration::from_millis(100));
+    world.isolate(&walker.computer);
+    let began = world.now();
+    save(&artist, "four");
+    assert!(world.now() - began < Duration::from_millis(100));
+}

@@ -44,6 +44,28 @@ fn a_save_in_small_calls_takes_few_requests() {
     assert_eq!(runs(&saved), Vec::from_iter((0..1000).map(|call| (call as u8, 3000))));
 }
 
+#[test]
+fn so_it_does_after_its_size_has_been_set() {
+    let (_world, [here, there, ..]) = cluster();
+    here.linux.allow_twins();
+    let linux = here.linux.clone();
+    let requests = here.run(async move |it| {
+        let file = create(&it, "scene").await;
+        file.write(0, vec![1; 100]).await.unwrap();
+        file.set_attr(AttrChange { size: Some(50 * PAGE as u64), ..AttrChange::default() }).await.unwrap();
+        file.allocate(0..102 * PAGE as u64, AllocateMode { zero: false, keep_size: false }).await.unwrap();
+        let before = linux.requests();
+        for page in 1..=100 {
+            file.write(page * PAGE as u64, vec![2; PAGE]).await.unwrap();
+        }
+        let requests = linux.requests() - before;
+        file.write(50, vec![3]).await.and(file.close().await).map(|()| requests).unwrap()
+    });
+    assert_eq!(requests, 1);
+    let saved = there.run(async |it| contents(&it, "scene").await);
+    assert_eq!(runs(&saved), [(1, 50), (3, 1), (1, 49), (0, PAGE - 100), (2, 100 * PAGE), (0, PAGE)]);
+}
+
 /// The twin has a page and a half of ones. A write of 100 twos behind them stands still at each step, and `meanwhile` lets it
 /// go on. 100 threes follow. Returns through `check` what is saved, unless a call of the writer has failed.
 fn beside_a_write(meanwhile: impl Fn(&Scene, Stop), check: impl Fn(Option<Vec<(u8, usize)>>)) {
@@ -136,6 +158,18 @@ fn a_write_to_other_bytes_of_a_dirty_page_is_kept() {
 }
 
 #[test]
+fn so_it_is_beside_a_growth() {
+    let grow = async |it: Program, path| {
+        it.set_attr(path, AttrChange { size: Some(3 * PAGE as u64), ..AttrChange::default() }).await.unwrap()
+    };
+    for is_here in [false, true] {
+        beside_a_write(beside_a_call(is_here, grow), |saved| {
+            assert_eq!(saved, Some(vec![(1, ONES), (2, 100), (3, 100), (0, ONES - 200)]))
+        });
+    }
+}
+
+#[test]
 fn a_truncation_or_a_hole_brings_no_bytes_back() {
     let truncate = async |it: Program, path| {
         it.set_attr(path, AttrChange { size: Some(10), ..AttrChange::default() }).await.unwrap()
@@ -199,30 +233,64 @@ fn a_save_past_an_absent_machines_end_loses_it_nothing() {
     })
 }
 
-#[test]
-fn nor_does_one_of_saved_bytes_in_the_last_page() {
-    save_beside_a_later_write(100)
-}
-
-/// The whole page counts as written.
-#[test]
-#[larkfs_bugs::open(N381, "the writes were dropped")]
-fn nor_does_one_of_saved_bytes_in_a_page_that_is_written_again() {
-    save_beside_a_later_write(PAGE)
-}
-
-/// The absent machine has saved so many bytes, and then written from the hundredth on.
-fn save_beside_a_later_write(saved_bytes: usize) {
-    at_each_step(|scene @ &Scene { here, path, .. }| {
+/// The absent machine has saved so many ones, and then written 100 twos from the 200th byte on. Another machine then `changes`
+/// the file. Returns through `check` what is saved, unless the writes were dropped.
+fn beside_a_dirty_page(
+    saved_bytes: usize,
+    changes: impl Fn(&Scene),
+    check: impl Fn(Option<Vec<(u8, usize)>>),
+) {
+    at_each_step(|scene @ &Scene { here, there, path, .. }| {
         here.linux.allow_twins();
         let file = scene.finish(start_as(here, 0, async move |it| {
             let file = create(&it, path).await;
             file.write(0, vec![1; saved_bytes]).await.and(file.fsync().await).unwrap();
-            file.write(100, vec![2; 100]).await.map(|()| file).unwrap()
+            file.write(200, vec![2; 100]).await.map(|()| file).unwrap()
         }));
-        through_an_absence(|scene| save_a_byte(scene, 0))(scene, scene.program.stop_after(0));
-        assert!(scene.finish(start(here, file.close())).is_ok(), "the writes were dropped");
+        through_an_absence(&changes)(scene, scene.program.stop_after(0));
+        let closed = scene.finish(start(here, file.close()));
+        let saved = scene.finish(start_as(there, 0, async move |it| contents(&it, path).await));
+        check(closed.ok().map(|()| runs(&saved)));
     });
+}
+
+#[test]
+fn nor_does_one_of_other_bytes_in_a_dirty_page() {
+    let is = |wanted: Vec<_>| move |saved| assert_eq!(saved, Some(wanted.clone()));
+    beside_a_dirty_page(100, |it| save_a_byte(it, 0), is(vec![(9, 1), (1, 99), (0, 100), (2, 100)]));
+    beside_a_dirty_page(
+        100,
+        |it| save_a_byte(it, 150),
+        is(vec![(1, 100), (0, 50), (9, 1), (0, 49), (2, 100)]),
+    );
+    beside_a_dirty_page(PAGE, |it| save_a_byte(it, 0), is(vec![(9, 1), (1, 199), (2, 100), (1, PAGE - 300)]));
+    let truncate = |scene @ &Scene { there, path, .. }: &Scene| {
+        let cut = AttrChange { size: Some(400), ..AttrChange::default() };
+        scene.finish(start_as(there, 0, async move |it| it.set_attr(path, cut).await.unwrap()))
+    };
+    beside_a_dirty_page(PAGE, truncate, is(vec![(1, 200), (2, 100), (1, 100)]));
+}
+
+#[test]
+fn one_of_the_same_bytes_is_reported() {
+    for saved_bytes in [100, PAGE] {
+        beside_a_dirty_page(saved_bytes, |it| save_a_byte(it, 250), |saved| assert_eq!(saved, None));
+    }
+}
+
+#[test]
+fn a_file_that_is_renamed_while_open_keeps_no_mark() {
+    let (world, [here, there, ..]) = cluster();
+    here.linux.allow_twins();
+    let _file = here.run(async |it| {
+        let file = create(&it, "draft").await;
+        file.write(0, vec![1; 100]).await.unwrap();
+        it.rename("draft", "scene", RenameMode::Replace).await.unwrap();
+        file
+    });
+    here.computer.pause();
+    world.run_for(LEASE_ENDS);
+    there.run(async |it| it.rename("scene", "old", RenameMode::Replace).await.unwrap());
 }
 
 /// A program keeps writing a rising number to `count` pages, `stride` apart, while the kernel sends pages as it likes.
@@ -270,9 +338,19 @@ fn so_it_is_if_they_are_scattered() {
     check_prefixes(700, 2)
 }
 
-/// A cut with more pieces than one commit may have is split.
+/// A crash or an absence could fall between two commits.
 #[test]
-#[larkfs_bugs::open(N382, "these seeds failed")]
-fn so_it_is_if_thousands_are_scattered_at_once() {
-    check_prefixes(5000, 2)
+fn thousands_of_scattered_pieces_are_one_commit() {
+    let (_world, [here, ..]) = cluster();
+    here.linux.allow_twins();
+    let commits = here.run(async |it| {
+        let file = create(&it, "table").await;
+        let before = file.stat().await.unwrap().version;
+        for page in (0..5000).rev() {
+            file.write(2 * page * PAGE as u64, vec![1]).await.unwrap();
+        }
+        file.close().await.unwrap();
+        it.stat("table").await.unwrap().version - before
+    });
+    assert_eq!(commits, 1);
 }

@@ -40,7 +40,10 @@ impl Calls {
             }
             op::READ => self.read(origin, request).await,
             op::WRITE => self.write(origin, request).await,
-            op::FALLOCATE => self.fallocate(origin, request).await,
+            op::FALLOCATE => {
+                vfs.prepare_removal_from_twin(vnode).await?;
+                self.fallocate(origin, request).await
+            }
             op::FSYNC => done(vfs.fsync_twin(origin, vnode, Fh(request.record::<HandleIn>()?.fh)).await),
             op::RELEASE => {
                 vfs.release(Fh(request.record::<HandleIn>()?.fh));

@@ -26,8 +26,7 @@ use crate::linux::callers;
 const RETRY_PAUSE: Duration = Duration::from_micros(200);
 const MARK_RETRY_PAUSE: Duration = Duration::from_millis(100);
 /// These ask for the file's attributes by themselves.
-const GATED_CALLS: [libc::c_long; 5] =
-    [libc::SYS_read, libc::SYS_pread64, libc::SYS_readv, libc::SYS_preadv, libc::SYS_preadv2];
+const GATED_CALLS: [libc::c_long; 5] = callers::READS;
 /// With its numbers for 32-bit x86 and Arm programs.
 const COPY_FILE_RANGE: [libc::c_long; 3] = [libc::SYS_copy_file_range, 377, 391];
 const DESCRIPTORS_MAX: i32 = 1024;

@@ -19,6 +19,7 @@ use zerocopy::IntoBytes;
 
 use crate::wire::Device;
 
+const CACHESTAT: libc::c_long = 451;
 const NOTIFY_INVAL_INODE: u32 = 2;
 const NOTIFY_STORE: u32 = 4;
 /// The type of a file handle that has a 64-bit node id and a generation.
@@ -73,6 +74,16 @@ pub fn evict(file: BorrowedFd, bytes: &Range<u64>) -> io::Result<()> {
     // No length means the rest of the file.
     let len = NonZero::new(bytes.end - bytes.start).filter(|_| bytes.end < u64::MAX);
     Ok(fadvise(file, bytes.start - bytes.start % page_size() as u64, len, Advice::DontNeed)?)
+}
+
+/// `cachestat`, from Linux 6.5. It counts those that have yet to be filled too.
+#[expect(unsafe_code)]
+pub fn count_pages(file: BorrowedFd) -> Option<u64> {
+    let (whole_file, mut counts) = ([0u64; 2], [0u64; 5]);
+    // SAFETY: both arrays are as long as the kernel's structures.
+    let status =
+        unsafe { libc::syscall(CACHESTAT, file.as_raw_fd(), whole_file.as_ptr(), counts.as_mut_ptr(), 0) };
+    (status == 0).then_some(counts[0])
 }
 
 #[expect(unsafe_code)]

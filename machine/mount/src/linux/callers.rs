@@ -60,6 +60,10 @@ const MAKES: &[libc::c_long] = &[
     libc::SYS_symlink,
 ];
 
+pub const READS: [libc::c_long; 5] =
+    [libc::SYS_read, libc::SYS_pread64, libc::SYS_readv, libc::SYS_preadv, libc::SYS_preadv2];
+const WRITES: [libc::c_long; 5] =
+    [libc::SYS_write, libc::SYS_pwrite64, libc::SYS_writev, libc::SYS_pwritev, libc::SYS_pwritev2];
 /// `read`, `readv`, `pread64`, `preadv` and `preadv2`. No rule knows the 64-bit calls that have these numbers.
 const READS_OF_32_BITS: [libc::c_long; 5] =
     if cfg!(target_arch = "x86_64") { [3, 145, 180, 333, 378] } else { [3, 145, 180, 361, 392] };
@@ -141,6 +145,16 @@ pub fn core_of(thread: u32) -> Option<usize> {
     stat.rsplit_once(')')?.1.split_whitespace().nth(CORE_FIELD)?.parse().ok()
 }
 
+/// How long it may run with a real-time policy, without sleeping. `prlimit` would need `CAP_SYS_RESOURCE` for another user's.
+pub fn real_time_limit(thread: u32) -> Option<Duration> {
+    let limits = read(thread, "limits")?;
+    let both = limits.lines().find_map(|line| line.strip_prefix("Max realtime timeout"))?;
+    match both.split_whitespace().next()? {
+        "unlimited" => Some(Duration::MAX),
+        micros => micros.parse().ok().map(Duration::from_micros),
+    }
+}
+
 pub fn awaits_lock(thread: u32) -> bool {
     let is_deep_asleep =
         || stat_fields(thread).is_some_and(|it| it.first().is_some_and(|state| state == "D"));
@@ -189,15 +203,10 @@ pub async fn flags_of_open(host: Host, thread: u32) -> Option<i32> {
     }
 }
 
-/// Whether the descriptor to which a thread is writing has `O_APPEND` now, if that can be seen.
+/// Whether the descriptor that a thread is reading or writing has `O_APPEND` now, if that can be seen.
 pub async fn has_o_append(host: &Host, thread: u32) -> Option<bool> {
-    let (
-        libc::SYS_write | libc::SYS_pwrite64 | libc::SYS_writev | libc::SYS_pwritev | libc::SYS_pwritev2,
-        [descriptor, ..],
-    ) = call_of(host, thread).await.ok()?
-    else {
-        return None;
-    };
+    let (number, [descriptor, ..]) = call_of(host, thread).await.ok()?;
+    (READS.contains(&number) || WRITES.contains(&number)).then_some(())?;
     let about = read(thread, &format!("fdinfo/{}", descriptor as i32))?;
     let flags =
         about.lines().find_map(|line| i32::from_str_radix(line.strip_prefix("flags:")?.trim(), 8).ok())?;

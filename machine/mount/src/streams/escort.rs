@@ -15,8 +15,8 @@ use std::time::Duration;
 
 use rustix::thread::{CpuSet, sched_getaffinity, sched_getcpu, sched_setaffinity};
 
-use crate::linux::callers::{core_of, lock_loans};
-use crate::linux::policy::{policy_of, real_time_limit, set_policy};
+use crate::linux::callers::{core_of, lock_loans, real_time_limit};
+use crate::linux::policy::{policy_of, set_policy};
 
 /// Of a thread that has the stream's loan, and no escort.
 const LENT_POLICY: i32 = libc::SCHED_OTHER | libc::SCHED_RESET_ON_FORK;
@@ -88,7 +88,7 @@ impl Escort {
         let _turns = (lock_loans(), self.watched.take_turn());
         // The writer cannot run before it is answered, and is watched by then.
         let has_begun = policy_of(writer) == LENT_POLICY
-            && real_time_limit(writer) >= REAL_TIME_LIMIT_MIN
+            && real_time_limit(writer) >= Some(REAL_TIME_LIMIT_MIN)
             && set_policy(writer, ESCORTED_POLICY, 1);
         if has_begun {
             self.watched.writer.store(writer, SeqCst);
@@ -141,20 +141,26 @@ fn move_to(core: usize) {
 
 #[cfg(test)]
 mod tests {
+    use std::os::unix::process::CommandExt;
     use std::process::{Child, Command};
     use std::time::Instant;
 
-    use rustix::process::{Pid, Resource, Rlimit, prlimit};
+    use rustix::process::{Pid, Resource, Rlimit, getuid, prlimit};
+    use rustix::thread::{CapabilitySet, capabilities, set_capabilities};
 
     use super::*;
 
     /// A process that sleeps, as a writer does until it is answered. `None` without the right to real time.
     fn writer() -> Option<impl std::ops::Deref<Target = Child>> {
+        writer_as(getuid().as_raw())
+    }
+
+    fn writer_as(user: u32) -> Option<impl std::ops::Deref<Target = Child>> {
         if !thread::spawn(|| set_policy(0, libc::SCHED_FIFO, 2)).join().unwrap() {
             println!("SKIPPED escorts, which need real-time priority");
             return None;
         }
-        let job = Command::new("sleep").arg("1000").spawn().unwrap();
+        let job = Command::new("sleep").arg("1000").uid(user).spawn().unwrap();
         assert!(set_policy(job.id(), LENT_POLICY, 0));
         Some(scopeguard::guard(job, |mut job| drop(job.kill().and_then(|()| job.wait()))))
     }
@@ -195,6 +201,19 @@ mod tests {
         let limit = Rlimit { current: Some(1000), maximum: Some(1000) };
         prlimit(Some(Pid::from_child(&writer)), Resource::Rttime, limit).unwrap();
         assert!(set_policy(writer.id(), LENT_POLICY, 0) && !escort.begin(writer.id()));
+    }
+
+    #[test]
+    fn another_users_writer_gets_one_from_a_node_that_may_not_change_its_limits() {
+        const NOBODY: u32 = 65_534;
+        let Some(writer) = getuid().is_root().then(|| writer_as(NOBODY)).flatten() else { return };
+        let (writer, mut own) = (writer.id(), capabilities(None).unwrap());
+        own.effective.remove(CapabilitySet::SYS_RESOURCE);
+        let node = thread::spawn(move || {
+            set_capabilities(None, own).unwrap();
+            write_until_escorted(&mut Escort::default(), writer)
+        });
+        node.join().unwrap();
     }
 
     #[test]

@@ -1,7 +1,7 @@
 //! Predicting which directories will be wanted, and listing them early. A wrong guess costs only a call.
 //!
 //! - Where lookups keep needing the manager, the directory is listed whole. That answers the rest of
-//!   them, misses on search paths included, and brings its small files along.
+//!   them, misses on search paths included, and brings its small files along, unless paths only lead through it.
 //! - If that was only the first page, and files are being found in a storm, each further miss fetches the next.
 //! - While a scene is being loaded from many directories, each is listed as soon as it is found.
 //! - Where a tree is being walked, subdirectories are listed before the walk gets to them.
@@ -103,6 +103,8 @@ struct Habits {
     /// Its names may be known without their inodes, which were guessed wrongly and have been given back.
     lacks_inodes: bool,
     found_files: bool,
+    /// Since the last file that was found.
+    found_directories: u32,
     no_listing_until: Instant,
     feeds_rush_until: Instant,
     /// The directory's version after this node's last change to it.
@@ -111,6 +113,13 @@ struct Habits {
     changes_alone: u32,
     /// Lookups in a row that a partial listing has not answered.
     storm: Streak,
+}
+
+impl Habits {
+    /// When the shard of a directory above everybody's work moves, all list it at once. Its files would swamp the new manager.
+    fn wants_files(&self) -> bool {
+        self.found_files && self.found_directories < LOOKUPS_BEFORE_LISTING
+    }
 }
 
 impl Predictor {
@@ -146,7 +155,7 @@ impl Predictor {
         if habits.lookups <= if rushed { 0 } else { LOOKUPS_BEFORE_LISTING } {
             return None;
         }
-        let (inodes, is_guess) = (rushed || habits.found_files, habits.lookups <= LOOKUPS_BEFORE_LISTING);
+        let (inodes, is_guess) = (rushed || habits.wants_files(), habits.lookups <= LOOKUPS_BEFORE_LISTING);
         (habits.lacks_inodes, habits.feeds_rush_until) = (false, now + LISTING_PAUSE);
         if rushed {
             habits.lookups_owed = LOOKUPS_BEFORE_LISTING;
@@ -177,10 +186,11 @@ impl Predictor {
 
     /// For a lookup that is beyond the listing, which is known up to `after`.
     fn next_page_due(&mut self, dir: Ino, after: Name, now: Instant) -> Option<Prediction> {
-        let Habits { storm, found_files, .. } = self.habits(dir);
+        let habits = self.habits(dir);
+        let (wants_files, storm) = (habits.wants_files(), &mut habits.storm);
         // Most lookups are hits once most of the listing is there, so the misses of a storm that has begun are far apart.
         let gap_max = if storm.count < STORM_LOOKUPS { STORM_GAP_MAX } else { RUSH_GAP_MAX };
-        let is_due = storm.extend(gap_max, now) >= STORM_LOOKUPS && *found_files;
+        let is_due = storm.extend(gap_max, now) >= STORM_LOOKUPS && wants_files;
         is_due.then_some(Prediction { dir, after: Some(after), inodes: true, is_guess: true })
     }
 
@@ -202,6 +212,8 @@ impl Predictor {
     }
 
     pub fn note_found(&mut self, dir: Ino, name: &Name, attr: &Attr, now: Instant) {
+        let found = &mut self.habits(dir).found_directories;
+        *found = if attr.kind == Kind::Directory { found.saturating_add(1) } else { 0 };
         if attr.kind != Kind::Directory
             && !std::mem::replace(&mut self.habits(dir).found_files, true)
             && self.new_directories.extend(STORM_GAP_MAX, now) == STORM_DIRECTORIES

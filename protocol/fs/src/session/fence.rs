@@ -88,7 +88,9 @@ impl Session {
     fn record_loss(&self, file: &File, error: Error, users: &BTreeSet<User>) {
         tracing::warn!(ino = %file.ino, "writes to a file have failed: {error}");
         self.host().meters().add("client_writes_failed", 1);
-        file.tenure.note_loss();
+        if !larkfs_base::planted("losses-are-forgotten") {
+            file.tenure.note_loss();
+        }
         self.fail_next_unlocks(file, users);
         for memory in self.0.files.all().iter().filter(|it| it.sharing.get() == Sharing::Sound) {
             if matches!(error, Error::LockLost | Error::NoSpace | Error::TooFewNodes)

@@ -66,6 +66,9 @@ impl Writer {
 
     /// Takes the next step towards committing them. Reads of the file wait for that, so it waits for no room.
     pub(super) async fn save_overtaken(&self, file: &Rc<File>) {
+        if file.buffer.borrow().batches.iter().any(|batch| batch.is_contested) {
+            return self.leave_out_others_saves(file).await;
+        }
         self.seal(file);
         let may_commit = file.buffer.borrow().can_commit_to_cut();
         let (stuck, first) = {

@@ -246,7 +246,7 @@ fn those_who_only_wait_for_a_lock_do_not_fail_when_their_neighbour_loses_it() {
 /// The lock goes only after its `close` has returned, and the node is cut off in between.
 #[test]
 fn a_lock_that_is_lost_after_its_close_fails_only_descriptors_that_were_open_under_it() {
-    for has_neighbour in [false, true] {
+    for (has_neighbour, opens_at_once) in [(false, false), (true, false), (false, true), (true, true)] {
         let (world, ws) = cluster(13, 5);
         let ino = ws[0].save(Ino::ROOT, "counter", "one".into());
         let (holder, neighbour) = (ws[4].map(ino), has_neighbour.then(|| ws[4].map(ino)));
@@ -254,12 +254,21 @@ fn a_lock_that_is_lost_after_its_close_fails_only_descriptors_that_were_open_und
         ws[4].fill(ino, holder).unwrap();
         let log = ws[4].open(ws[0].save(Ino::ROOT, "log", Bytes::new()), Access::Write);
         ws[4].write(log, Place::At(0), "the unlock waits for this").unwrap();
-        world.isolate(&ws[4].computer);
+        // An `open` that waits for the lease may come after the loss. A longer save leaves time for one before the cut.
+        match opens_at_once {
+            true => (0..32).for_each(|_| ws[4].write(log, Place::End, vec![1; 1 << 19]).unwrap()),
+            false => world.isolate(&ws[4].computer),
+        }
         ws[4].release(holder);
+        let opened = opens_at_once.then(|| ws[4].open(ino, Access::ReadWrite));
+        world.isolate(&ws[4].computer);
         ws[1].contest_lock(ino, LockFamily::Flock);
         let fs = ws[4].node.fs();
         let next = ws[4].computer.spawn(async move {
-            let handle = fs.open(ino, Access::ReadWrite).await?;
+            let handle = match opened {
+                Some(handle) => handle,
+                None => fs.open(ino, Access::ReadWrite).await?,
+            };
             fs.lock(handle, whole(LockFamily::Flock, 2, true), true).await?;
             fs.put(handle, Place::At(0), "two".into()).await.and(fs.fsync(handle).await)
         });

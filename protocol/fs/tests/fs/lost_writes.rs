@@ -80,6 +80,17 @@ fn fsync_anew(ws: &Workstation, ino: Ino) -> Result<(), Error> {
 }
 
 #[test]
+fn an_fsync_through_a_descriptor_for_reading_saves_its_machines_writes() {
+    let (world, ws) = cluster(1, 5);
+    let ino = ws[0].save(ROOT, "frame", "old".into());
+    ws[1].write(ws[1].open(ino, Access::Write), Place::At(0), "new").unwrap();
+    assert_eq!(fsync_anew(&ws[1], ino), Ok(()));
+    world.isolate(&ws[1].computer);
+    world.run_for(LEASE_ENDS);
+    assert_eq!(ws[2].contents(ino), "new");
+}
+
+#[test]
 fn a_loss_outlives_its_handles_and_no_close_clears_it() {
     let (world, ws) = small_cluster();
     let ino = ws[1].save(ROOT, "frame", noise(0, BIG));
@@ -556,6 +567,25 @@ fn writes_that_found_no_room_and_are_then_overtaken_fail_for_lack_of_room() {
     make_room(&world, &ws, filler);
     assert_eq!(ws[1].run(async move |fs| fs.fsync(handle).await), NO_SPACE);
     assert!(ws[3].contents(ino).is_empty());
+}
+
+#[larkfs_bugs::open(N441, "the stores are dropped")]
+#[test]
+fn stores_that_found_no_room_outlast_a_change_of_other_bytes() {
+    let (world, ws) = small_cluster();
+    let ino = ws[1].save(ROOT, "scene", noise(0, BIG + 1));
+    let filler = fill(&world, &ws);
+    let handle = fail_to_save(&ws[1], ino);
+    // Unlike a write, this needs no room.
+    let set = SetAttr { size: Some(BIG as u64), ..SetAttr::default() };
+    ws[2].run(async move |fs| fs.setattr(ino, set).await).unwrap();
+    // A load from the mapping must show them, and so cannot be answered before they have been judged.
+    let fs = ws[1].node.fs();
+    let _load = ws[1].computer.spawn(async move { fs.read(handle, 0, 1).await });
+    world.run_for(SETTLING_TIME);
+    make_room(&world, &ws, filler);
+    assert_eq!(ws[1].fsync(handle), Ok(()), "the stores are dropped");
+    assert!(ws[3].contents(ino) == noise(2, BIG));
 }
 
 #[test]

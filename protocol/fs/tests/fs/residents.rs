@@ -68,3 +68,59 @@ fn a_directory_in_use_stays_disclaimed_beside_more_files_than_a_shard_remembers(
     world.isolate(&resident.computer);
     assert!(time_of(&world, || _ = others[0].save(ROOT, "last", "".into())) < NO_LEASE);
 }
+
+#[test]
+fn one_look_by_the_resident_counts_only_until_the_next_save() {
+    let (world, ws) = cluster(1, 8);
+    let (resident, others) = manager_and_others(&ws, ROOT);
+    let scene = others[0].save(ROOT, "scene", "old".into());
+    resident.run(look);
+    change(others[0], scene, 0);
+    world.isolate(&resident.computer);
+    assert!(time_of(&world, || _ = change(others[0], scene, 0)) < NO_LEASE);
+}
+
+#[test]
+fn a_file_that_the_resident_keeps_reading_soon_costs_it_no_more_entries() {
+    let (_world, ws) = cluster(1, 8);
+    let (resident, others) = manager_and_others(&ws, ROOT);
+    let scene = others[0].save(ROOT, "scene", "old".into());
+    for _ in 0..100 {
+        change(others[0], scene, 1);
+        assert_eq!(resident.contents(scene), "new");
+    }
+    assert!(resident.count("manager_resident_confirmations") < 20);
+}
+
+#[test]
+fn a_large_directory_is_disclaimed_although_a_third_node_holds_its_names() {
+    let (world, ws) = cluster(1, 8);
+    let (resident, others) = manager_and_others(&ws, ROOT);
+    (0..300).for_each(|frame| _ = resident.save(ROOT, &format!("frame{frame}"), "".into()));
+    // With its lease go its tokens.
+    world.isolate(&resident.computer);
+    world.run_for(LEASE_ENDS);
+    world.heal();
+    world.run_for(LEASE_ENDS * 10);
+    others[1].run(async |fs| {
+        for frame in 0..300 {
+            fs.lookup(ROOT, format!("frame{frame}").as_bytes()).await.unwrap();
+        }
+    });
+    resident.run(async |fs| fs.lookup(ROOT, b"frame0").await.unwrap());
+    others[0].save(ROOT, "first", "".into());
+    world.isolate(&resident.computer);
+    assert!(time_of(&world, || _ = others[0].save(ROOT, "second", "".into())) < NO_LEASE);
+}
+
+#[test]
+fn the_residents_own_saves_beside_others_seldom_cost_an_entry_more() {
+    let (world, ws) = cluster(1, 8);
+    let (resident, others) = manager_and_others(&ws, ROOT);
+    for turn in 0..10 {
+        others[0].save(ROOT, &format!("theirs{turn}"), "".into());
+        resident.save(ROOT, &format!("mine{turn}"), "".into());
+        world.run_for(NO_LEASE * 2);
+    }
+    assert!(resident.count("manager_resident_confirmations") < 5);
+}

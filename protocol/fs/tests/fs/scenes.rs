@@ -201,3 +201,23 @@ fn a_long_listing_takes_few_questions_while_frames_are_being_added() {
     }
     assert!(list(&ws[4]) <= LAYERS / 30);
 }
+
+#[test]
+fn a_directory_that_paths_only_lead_through_is_listed_without_its_files() {
+    let (world, ws, dir) = scene(6);
+    for shot in ["a", "b"] {
+        ws[0].mkdir(dir, shot);
+    }
+    let find = |by: &Workstation, name: &'static str| {
+        world.run_for(Duration::from_secs(1));
+        by.run(async move |fs| fs.lookup(dir, name.as_bytes()).await).unwrap().unwrap().ino
+    };
+    let unasked = find(&ws[0], "100");
+    for (reader, name, gets_files) in [(&ws[3], "0", true), (&ws[4], "a", false)] {
+        // The third name that it has to ask for brings a listing.
+        for name in ["5", name, name, "b"] {
+            find(reader, name);
+        }
+        assert_eq!(reader.run(async move |fs| fs.cached_attr(unasked)).is_some(), gets_files);
+    }
+}

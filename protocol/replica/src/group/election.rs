@@ -9,8 +9,8 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::pin::pin;
 use std::time::Duration;
 
-use futures::future::select;
-use larkfs_base::{Instant, ReplicaId};
+use futures::future::{pending, select};
+use larkfs_base::{Instant, NodeId, ReplicaId};
 use larkfs_host::Task;
 use larkfs_host::rpc::{CallError, Rpc};
 use raft::StateRole;
@@ -42,6 +42,8 @@ const BALLOT_SYNCS_TIME_MAX: Duration = Duration::from_secs(4);
 const CHECK_GAP: Duration = Duration::from_millis(100);
 const CHECK_BY_DATAGRAM_GAP: Duration = Duration::from_millis(150);
 const SHARE_DOUBT_AFTER: Duration = Duration::from_millis(30);
+/// A third of the least time between two probes.
+const SILENCE_POLL: Duration = Duration::from_millis(18);
 /// A follower with unsettled entries expects to hear from its leader within this.
 const LEADER_QUIET_MAX: Duration = Duration::from_millis(700);
 pub const HELLO_GAP: Duration = Duration::from_secs(2);
@@ -300,9 +302,11 @@ impl Replica {
             self.election.next_check = now + CHECK_GAP;
             let (node, group) = (self.node.clone(), self.group);
             doubt.share_at = Some(now + SHARE_DOUBT_AFTER);
+            // A doubt that another voter has shared is overdue already.
+            let probe_after = if doubt.share { SHARE_DOUBT_AFTER } else { Duration::ZERO };
             doubt.check = Some(self.node.host().spawn_scoped(async move {
-                let healthy =
-                    is_leading(&node.rpc, &node.patience, AreYouLeading { group, leader, term }).await;
+                let question = AreYouLeading { group, leader, term };
+                let healthy = is_leading(&node.rpc, &node.patience, question, probe_after).await;
                 node.agenda.push(group, Input::Checked { term, healthy });
             }));
         }
@@ -355,7 +359,9 @@ impl Replica {
 
 /// A leader must say yes over a connection, as its clients need one. But one that has resigned because its
 /// connections stall can say so only by datagram.
-async fn is_leading(rpc: &Rpc, patience: &Patience, question: AreYouLeading) -> bool {
+///
+/// A call is slow to begin probing. Saves are waiting for a shard's leader, so that is probed from `probe_after` on.
+async fn is_leading(rpc: &Rpc, patience: &Patience, question: AreYouLeading, probe_after: Duration) -> bool {
     let leader = question.leader.node;
     let by_connection = async {
         let answer = rpc.call(leader, &question, patience.time(rpc.host().now())).await;
@@ -372,5 +378,27 @@ async fn is_leading(rpc: &Rpc, patience: &Patience, question: AreYouLeading) -> 
             }
         }
     };
-    select(pin!(by_connection), pin!(denied_by_datagram)).await.factor_first().0
+    let silent = async {
+        rpc.host().sleep(probe_after.max(rpc.reply_time())).await;
+        if question.group == RaftGroup::Council || !falls_silent(rpc, leader).await {
+            pending::<()>().await;
+        }
+        false
+    };
+    let denied = async { select(pin!(denied_by_datagram), pin!(silent)).await.factor_first().0 };
+    select(pin!(by_connection), pin!(denied)).await.factor_first().0
+}
+
+/// False at the first echo, and for a node that was silent before, since that may be old news.
+async fn falls_silent(rpc: &Rpc, node: NodeId) -> bool {
+    let was_silent = rpc.sound_out(node);
+    loop {
+        rpc.host().sleep(SILENCE_POLL).await;
+        if was_silent || !rpc.is_in_doubt(node) {
+            return false;
+        }
+        if rpc.sound_out(node) {
+            return true;
+        }
+    }
 }

@@ -63,6 +63,21 @@ fn a_complaint_to_any_one_follower_replaces_a_silent_leader() {
 }
 
 #[test]
+fn a_leader_is_replaced_within_300_ms_of_a_complaint_unless_it_only_stalls_for_200() {
+    for (follower, has_died) in (1..5).flat_map(|follower| [(follower, false), (follower, true)]) {
+        let cluster = Cluster::with_shard(5, 5);
+        cluster.computers[0].pause();
+        cluster.on(follower, |replicas| replicas.complain(SHARD));
+        cluster.world.run_for(ms(200));
+        if !has_died {
+            cluster.computers[0].resume();
+        }
+        cluster.world.run_for(ms(if has_died { 100 } else { 2000 }));
+        assert_eq!(cluster.terms_led(), if has_died { 2 } else { 1 });
+    }
+}
+
+#[test]
 fn complaints_about_a_healthy_leader_disturb_nothing() {
     let cluster = Cluster::with_shard(5, 5);
     for round in 0..100 {

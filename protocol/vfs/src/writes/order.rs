@@ -124,12 +124,13 @@ impl Vfs {
             self.may_have_cached_writer(&pages)
                 && (pages.writing.order.complete_at_lapse.get() != Some(self.lapses.count())
                     || pages.has_dropper()
+                    || !self.handles.inherited_of(vnode).is_empty()
                     || self.handles.has_any(vnode, |flags| self.drops_when_mapped(flags)))
         })
     }
 
     pub(crate) fn drops_when_mapped(&self, flags: OpenFlags) -> bool {
-        flags.access == AccessMode::ReadWrite && flags.is_direct(self.kernel.abilities())
+        flags.access != AccessMode::WriteOnly && flags.is_direct(self.kernel.abilities())
     }
 
     /// For a `read` at its gate. Returns whether it may have waited.
