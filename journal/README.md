@@ -27,7 +27,7 @@ Read these first. The rest of this page indexes the other entries.
 
 10. [Readers pass hot blocks to one another.](cache.md) They find each other by referrals and rosters. Hashed homes, and following one reader, were built and lost.
 11. [Saves go first on every link.](transport.md) The sender asks the kernel how much is queued. Connections go one way, and are encrypted after a Noise handshake.
-12. [Small writes without a request are built, and left off.](twins.md) A twin on a hidden mount with the write-back cache halves the saves' p99, but an hour's search found bugs faster than they were cured.
+12. [Small writes without a request were built, and removed.](twins.md) A twin on a hidden mount with the write-back cache halved the saves' p99, but an hour's search found bugs faster than they were cured.
 13. [A save does not wait for a late store.](late-fragments.md) Its fragment goes to a member of the group that the stripe has left out.
 14. [Machines that only browse get no tokens that a save will need.](onlookers.md) That cuts a save's wait for a dead one from 1.9 s to nothing.
 

@@ -39,3 +39,11 @@ Serde hands nothing down to a value's parts, so the level travels in a thread-lo
   ea180212 speaks no level that this release does, so level 6 is allowed from the start, and a machine that is away is not waited for.
 
 [upgrades.md](upgrades.md) says how older disks are taken over.
+
+## Level 8 is 40c8c4e3
+That commit went into use before its level was pinned, as 0b44131a had. So it writes its fingerprints into every disk, handshake and datagram key, and refuses whatever has others. `Level::fingerprints` keeps them.
+c22deff8 had pinned level 8 with fingerprints of zero. That would have refused every disk and peer of 40c8c4e3, and no test would have noticed, since its recordings were made with zero too.
+So `level-8.txt` and both recordings were made by 40c8c4e3's own code, with its fingerprints declared. Only the recorder is later.
+
+This program speaks three levels, 7 to 9. Dropping level 7 would have saved little, and broken the upgrade that 40c8c4e3's manual describes. Two places had assumed that there are only two:
+the format of the identity file, which would have put a disk of level 8 back to 7, and the check of a mount's layout.

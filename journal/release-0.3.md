@@ -1,5 +1,8 @@
 # Releasing 0.3.0
 
+**That release did not happen,** since CI refused its commit, c22deff8. Only its tree was kept, as 0fdf21e2, so the other commits that this entry and its neighbours name may not exist.
+40c8c4e3 counts as released instead, and [its level is pinned](pinned-formats.md#level-8-is-40c8c4e3) with its fingerprints.
+
 ## The problem
 A release cannot be changed once people run it, and none of the tests of upgrades and packages is part of `make test`. They had last run before [twins](twins.md), and before most of level 8.
 

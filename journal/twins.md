@@ -1,7 +1,6 @@
 # Twins: small writes without a request
 
-**State: built, and off in 0.3.0.** `--twins true` turns them on when a mount is made. They halve the saves' p99, and plain saves through them have held under every fault but full disks.
-But an hour's [second look](#a-second-look) found fourteen bugs, and they had not begun to thin out. Ten are cured. [What keeps them off](#what-keeps-them-off) is at the end.
+**State: removed.** They halved the saves' p99, but an hour's [second look](#a-second-look) found fourteen bugs, and those had not begun to thin out. [Their removal](#their-removal) is at the end. The rest describes them as they last were.
 
 ## The problem
 Real programs save in calls of 4 to 13 KB, and each is a round trip of about 50 µs ([write-behind.md](write-behind.md)). So 50 MB took 640 ms where the wire needs 50, and those saves were the slowest 1% of the peak.
@@ -173,3 +172,26 @@ The rest follow from the design. The gate is the only place to look at a call, a
 | **A retired twin is a second implementation of the plain path, and the model does not have it.** There the visible inode's pages stand for a retired twin's, and only write-only handles get one. | Fourteen bugs in an hour, none of which the model had shown. | Give the model a second inode with pages, size and lock of its own, and run all of its tests on retired twins. |
 
 Before Linux 6.16 a write-back counts as done before it is answered, so those kernels get no twins.
+
+## Their removal
+A documented switch that can lose data is a bug, whatever its default. Seventeen bugs were found at one try, and seven stayed open: N467 to N469, N471 to N473 and N484. They went with the code, as did N381 to N383.
+Twins also need Linux 6.16, which Debian 12, Debian 13 and Rocky 9 lack, and 36 other files of the most fragile part named them.
+
+| Option | Verdict |
+|---|---|
+| Keep them off, and cure the seven | The family had not thinned out, and the model cannot find its members. Each other fix to the mount would have had to be right for both paths. |
+| Give them only to programs that have saved a large file in small calls before | It makes them cheaper, and no safer. It is also one more guess about programs. |
+| **Remove them** | Chosen. |
+
+**What that gives up.** With 600 nodes on 200 machines, they took the p99 of saves from 3.7 s to 1.5. On one host, 50 MB in calls of 4 KiB took 90 ms with them, and 320 without. Nothing changes for those who had them off.
+
+**Where the code is.** 61563540 to 65c3fc83 built them, and 40c8c4e3 has them as they were released. 64d30497 to c7290856 cure N381 to N383. 0fdf21e2 has those cures and the ten of the table above, with their cases, and is the commit to start from.
+
+**What a safe version would need.**
+- A model of Linux with a second inode that has pages, a size and a lock of its own, and with retired twins. The model had found none of the fourteen.
+- One record of a file's size. Twins added a third copy to the largest family of bugs.
+- A way to hear of `F_SETFL`, and to refuse or cut one huge `write`. Linux has neither, so N467 and N468 follow from the design.
+- All the suites run with a twin for every `open`, as in [twins-checked.md](twins-checked.md), and a search that ends for lack of finds.
+
+**A mount that has them.** Nobody can serve its hidden half any more. So `larkfs restart` refuses, and leaves the old node running, and a start makes a new mount, as it does for any other layout that it does not know.
+The sign is `FUSE_PASSTHROUGH` among the mount's features. The variable would not do, since it counted only when the mount was made.

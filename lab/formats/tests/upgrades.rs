@@ -177,14 +177,13 @@ fn a_cluster_of_0b44131a_opens_whole() {
 }
 
 #[test]
-fn a_cluster_of_release_0_3_opens_whole() {
+fn a_cluster_of_40c8c4e3_opens_whole() {
     ["stopped", "cut"].into_iter().for_each(|ending| opens_whole(8, ending));
 }
 
 /// That program takes a directory only with its own level and fingerprint, which are these four bytes of the identity.
-#[test]
-fn a_directory_keeps_the_format_of_0b44131a_until_the_level_rises() {
-    let (world, (_, disks)) = (World::new(1), recording(7, "stopped"));
+fn keeps_its_format_until_the_level_rises(level: u8) {
+    let (world, (_, disks)) = (World::new(1), recording(level, "stopped"));
     let computers = computers_with(&world, &disks);
     let format = |files: &Files| files["identity"][12..16].to_vec();
     let formats =
@@ -195,6 +194,16 @@ fn a_directory_keeps_the_format_of_0b44131a_until_the_level_rises() {
     let _last = boot(&world, &computers[4..]);
     world.run_for(Duration::from_secs(60));
     assert_eq!(formats(&computers), [vec![Level::NEWEST.0, 0, 0, 0]].into());
+}
+
+#[test]
+fn a_directory_keeps_the_format_of_0b44131a_until_the_level_rises() {
+    keeps_its_format_until_the_level_rises(7);
+}
+
+#[test]
+fn a_directory_keeps_the_format_of_40c8c4e3_until_the_level_rises() {
+    keeps_its_format_until_the_level_rises(8);
 }
 
 fn recorded_shard_keys(format: u8) -> BTreeSet<Vec<u8>> {

@@ -31,7 +31,7 @@ fn copy_of(inode: &Inode) -> Option<KernelCopy> {
 
 impl Linux {
     /// Runs `call` on another thread.
-    pub(crate) fn run<T: 'static>(
+    fn run<T: 'static>(
         &self,
         errand: ErrandId,
         call: impl AsyncFnOnce(&Thread) -> T + 'static,
@@ -113,12 +113,7 @@ impl Kernel for Linux {
         }
     }
 
-    fn twin_mount(&self) -> Option<Rc<dyn larkfs_vfs::TwinMount>> {
-        self.has_twins.get().then(|| self.hidden.clone() as _)
-    }
-
     fn expire(&self, vnode: Vnode) -> bool {
-        self.hidden.shut_gate(vnode);
         let Some(inode) = self.inode(vnode) else { return false };
         self.void_answers(&inode);
         inode.valid_until.set(Instant::default());
@@ -157,7 +152,7 @@ impl Kernel for Linux {
 
     fn load_page(&self, vnode: Vnode, offset: u64) -> Finished {
         self.run_on_open(vnode, async move |thread, inode| {
-            let reply = OpenReply::for_errand(None);
+            let reply = OpenReply { fh: Fh::OF_ERRANDS, direct_io: false, keep_cache: true, no_flush: true };
             _ = File::new(thread, inode.clone(), Default::default(), reply).send(offset, 1).await
         })
     }

@@ -9,8 +9,8 @@ use larkfs_base::Bytes;
 use larkfs_fs::{Attr, Lock, LockFamily, LockOwner, Seek, XattrMode};
 use larkfs_vfs::Payload::InMemory;
 use larkfs_vfs::{
-    AccessMode, AllocateMode, AttrChange, Error, Fh, Keeper, OpenFlags, OpenReply, Origin, ReadInto, Result,
-    SystemCall, Time, Vfs, Vnode, WriteFlags,
+    AllocateMode, AttrChange, Error, Fh, Keeper, OpenFlags, OpenReply, Origin, ReadInto, Result, SystemCall,
+    Time, Vfs, Vnode, WriteFlags,
 };
 
 use crate::inodes::Inode;
@@ -66,7 +66,7 @@ pub(crate) fn truncation(size: u64, fh: Fh) -> AttrChange {
 }
 
 /// Each page's index, and its part of `bytes`.
-pub(crate) fn parts_of(bytes: Range<u64>) -> impl Iterator<Item = (u64, Range<u64>)> {
+fn parts_of(bytes: Range<u64>) -> impl Iterator<Item = (u64, Range<u64>)> {
     (bytes.start / PAGE_BYTES..bytes.end.div_ceil(PAGE_BYTES)).map(move |index| {
         let start = index * PAGE_BYTES;
         (index, bytes.start.saturating_sub(start)..(bytes.end - start).min(PAGE_BYTES))
@@ -98,12 +98,6 @@ impl File {
     async fn ask<T>(&self, request: impl AsyncFnOnce(&Vfs, Origin, Vnode, Fh) -> Result<T>) -> Result<T> {
         let (thread, inode, fh) = self.begin();
         thread.ask(async |vfs, origin| request(vfs, origin, inode.vnode, fh).await).await
-    }
-
-    pub fn has_twin(&self) -> bool {
-        self.opened.reply.backing.is_some()
-            && self.opened.flags.access == AccessMode::WriteOnly
-            && !self.has_direct_io()
     }
 
     pub fn has_direct_io(&self) -> bool {
@@ -275,11 +269,6 @@ impl File {
         thread.linux.write_lengths.borrow_mut().insert(thread.origin.thread, data.len() as u64);
         let locked = inode.lock.exclusive().await;
         let appends = append || matches!(call, SystemCall::Write { appends: Some(true), .. });
-        if self.has_twin()
-            && thread.linux.hidden.write(&thread, inode, fh, (!appends).then_some(offset), &data).await?
-        {
-            return Ok(());
-        }
         let mut at = if appends { inode.size() } else { offset };
         let (start, end) = (at, at + data.len() as u64);
         if !flags.direct {

@@ -42,7 +42,6 @@ impl Linux {
         }
         self.keeper.deadline.set(None);
         self.keeper.lapses.update(|lapses| lapses + 1);
-        self.hidden.shut_all_gates();
         let sweeper = self.thread(0, SystemCall::Other, None);
         for note in self.keeper.notes.borrow().values() {
             match note {

@@ -12,7 +12,6 @@
 //! | `names` | Cached names, and walks along a path. |
 //! | `programs`, `files` | System calls on paths, and on descriptors and mappings. |
 //! | `errands` | The node's own notices and calls. |
-//! | `twins` | The hidden mount. |
 //! | `keeper` | Lapses. |
 //! | `stops` | A thread that stands still at a chosen step. |
 
@@ -25,7 +24,6 @@ mod names;
 mod pages;
 mod programs;
 mod stops;
-mod twins;
 
 pub use files::{BusError, File};
 pub use linux::{Linux, NodeState, Settings};

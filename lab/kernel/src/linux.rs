@@ -15,7 +15,6 @@ use larkfs_vfs::{ErrandId, Error, Origin, Result, SystemCall, Vfs, Vnode};
 use crate::inodes::{Inode, RwLock};
 use crate::keeper::KeeperState;
 use crate::stops::Stops;
-use crate::twins::HiddenMount;
 
 /// One step in so many is preempted.
 const STEPS_PER_STALL: u32 = 16;
@@ -64,8 +63,6 @@ pub struct Linux {
     pub(crate) keeps_positions: Cell<bool>,
     pub(crate) lacks_privilege: Cell<bool>,
     pub(crate) ended_errands: RefCell<BTreeSet<u32>>,
-    pub(crate) has_twins: Cell<bool>,
-    pub(crate) hidden: Rc<HiddenMount>,
     pub(crate) drop_delay: Cell<Duration>,
     node: Cell<NodeState>,
     /// How many of the node's processes have died.
@@ -113,8 +110,6 @@ impl Linux {
             keeps_positions: Cell::new(false),
             lacks_privilege: Cell::new(false),
             ended_errands: RefCell::default(),
-            has_twins: Cell::new(false),
-            hidden: HiddenMount::new(this.clone()),
             drop_delay: Cell::default(),
             node: Cell::new(NodeState::Dead),
             deaths: Cell::new(0),

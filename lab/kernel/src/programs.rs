@@ -192,7 +192,6 @@ impl Program {
                 };
             }
             thread.check_access(&dir, WRITE | SEARCH).await?;
-            thread.linux.hidden.note_creator(thread, flags);
             let create = thread.ask(async |vfs, origin| {
                 vfs.create(origin, dir.vnode, name.as_bytes(), new_node(Kind::File), flags).await
             });

@@ -279,9 +279,6 @@ def larkfs_restart_keeps_all_that_programs_hold_and_renews_the_keeper(a, b, *_):
         copier.does("Path('source').write_text('bytes')")
         copier.does("f, null = os.open('source', 0), os.open('/dev/null', O_WRONLY)")
         copier.begins("while os.sendfile(null, f, 0, 9) == 5: pass", is_question=False)
-        # A mount with twins has a second process for errands.
-        guards = len(children_of(fault("none", 1)))
-        assert guards in (1, 2), guards
         for count in range(2):
             job.does(f"m.store(0, b'{count}'), os.write(log, b'{count}')")
             former, node = keeper_of(b), fault("restart-in-place", 1)
@@ -291,7 +288,7 @@ def larkfs_restart_keeps_all_that_programs_hold_and_renews_the_keeper(a, b, *_):
             job.gets(b"%dld" % count, "m.load(0, 3)")
             job.gets(str(b), "os.getcwd()")
             eventually(lambda former=former: not Path(f"/proc/{former}/fd/0").exists())
-        equal(len(children_of(node)), guards)
+        equal(len(children_of(node)), 1)
         job.does("os.close(log), fcntl.flock(whole, fcntl.LOCK_UN), fcntl.lockf(part, fcntl.LOCK_UN)")
         equal([waiter.answer(), poller.answer()], [None, None])
         equal([(a / name).read_text() for name in ("mapped", "log")], ["1ld", "01"])

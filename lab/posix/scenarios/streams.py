@@ -200,7 +200,7 @@ def a_writer_keeps_no_priority_that_a_frozen_node_has_lent_it(a, b, *_):
     def write():
         os.sched_setscheduler(0, os.SCHED_OTHER, os.sched_param(0)), os.setpriority(os.PRIO_PROCESS, 0, 0)
         limit = time.monotonic() + WAIT_SECONDS_MAX
-        with opened(b / "f") as file:
+        with opened(b / "f", "wb") as file:
             while terms()[0] != os.SCHED_RR | os.SCHED_RESET_ON_FORK:
                 assert time.monotonic() < limit, "it never got an escort"
                 os.pwrite(file.fileno(), b"1", 0)
@@ -210,8 +210,6 @@ def a_writer_keeps_no_priority_that_a_frozen_node_has_lent_it(a, b, *_):
             finally:
                 os.kill(node, signal.SIGCONT)
 
-    # A file that is opened new or emptied may get a twin, whose writes send no request and need no escort.
-    (a / "f").touch()
     finish(start(write))
     fault("await-health", 0)
     equal((a / "f").read_bytes(), b"1")

@@ -114,11 +114,9 @@ fn add_flag(flags: &mut Vec<OsString>, line: &str, invoked: &Command, given: &Ar
             )
         }
         _ if option.get_action().takes_values() => add_value(flags, option, &name, value)?,
-        word => match crate::units::parse_switch(word) {
-            Ok(true) => flags.extend((!flags.contains(&switch)).then_some(switch)),
-            Ok(false) => flags.retain(|flag| *flag != switch),
-            Err(_) => bail!("`{name}` is either true or false"),
-        },
+        "true" | "yes" | "on" | "1" => flags.extend((!flags.contains(&switch)).then_some(switch)),
+        "false" | "no" | "off" | "0" => flags.retain(|flag| *flag != switch),
+        _ => bail!("`{name}` is either true or false"),
     }
     Ok(())
 }

@@ -106,14 +106,6 @@ pub struct NodeOptions {
     /// After that it stops anyway [default: 120 under systemd, and otherwise 0]
     #[arg(long, env = "LARKFS_STOP_WAIT", value_name = "SECONDS", value_parser = units::parse_seconds_or_zero)]
     pub stop_wait: Option<Duration>,
-    // With it, 50 MB in calls of 4 KiB are saved in 90 ms instead of 320. It is off because such a file can lose data or give
-    // wrong answers if it is mapped or shared while its maker has it open: see docs/known-issues.md. Turn it on for trials,
-    // and on machines whose programs only write their files and close them. See journal/twins.md.
-    /// An experiment: have Linux gather the small writes to a new file by itself, which makes such saves about four times as fast.
-    /// Files that are mapped or shared meanwhile can lose data. It takes Linux 6.16. A change counts when the mount is next made, as after a reboot
-    #[arg(long, env = "LARKFS_TWINS", value_name = "true|false", value_parser = units::parse_switch)]
-    #[arg(action = clap::ArgAction::Set, default_value = "false", hide_possible_values = true)]
-    pub twins: bool,
     // It lets a node mount where it would otherwise refuse to. No gain in speed was measured. It is off
     // because such a node gives wrong answers and can lose writes: before nodes refused, 63 of 300 raced
     // renames had two winners. Turn it on only for trials, and for tests without root. See

@@ -47,14 +47,6 @@ pub fn parse_seconds_or_zero(text: &str) -> Result<Duration, String> {
     if text == "0" { Ok(Duration::ZERO) } else { parse_seconds(text).map_err(|expected| expected + ", or 0") }
 }
 
-pub fn parse_switch(text: &str) -> Result<bool, String> {
-    match &*text.to_lowercase() {
-        "true" | "yes" | "on" | "1" => Ok(true),
-        "false" | "no" | "off" | "0" => Ok(false),
-        _ => Err("it is either true or false".into()),
-    }
-}
-
 pub fn size(bytes: u64) -> String {
     match bytes.max(1).ilog(1024).min(5) {
         0 => format!("{bytes} B"),

@@ -21,9 +21,9 @@ use rustix::process::geteuid;
 use crate::keeper::Group;
 use crate::shared::Shared;
 use crate::spill::{Backlog, SpillFile};
-use crate::wire::{Device, HAS_TWINS};
+use crate::wire::Device;
 
-const DESCRIPTORS: usize = 9;
+const DESCRIPTORS: usize = 7;
 /// A keeper that takes longer is frozen.
 const HANDOVER_TIME_MAX: Duration = Duration::from_secs(5);
 
@@ -42,8 +42,6 @@ pub(crate) struct Connection {
     pub listener: UnixListener,
     /// Linux allows a user 128 of these, so a host that simulates a large cluster has too few.
     pub group: Option<Group>,
-    /// Of the [hidden mount](crate::twins). Only a connection with a group has one.
-    pub hidden_root: Option<OwnedFd>,
 }
 
 impl Connection {
@@ -52,7 +50,6 @@ impl Connection {
         device_number: u64,
         features: u64,
         group: Option<Group>,
-        hidden_root: Option<OwnedFd>,
     ) -> io::Result<Connection> {
         let (memory, name) = (Shared::create()?, format!("larkfs-keeper-{:016x}", fastrand::u64(..)));
         let (shared, listener) =
@@ -62,7 +59,6 @@ impl Connection {
         shared.device_number.store(device_number, SeqCst);
         shared.nodes.store(1, SeqCst);
         shared.lapses.store(1, SeqCst);
-        HAS_TWINS.store(device.1.is_some(), SeqCst);
         let bell = || eventfd(0, EventfdFlags::CLOEXEC | EventfdFlags::NONBLOCK).map(Bell);
         Ok(Connection {
             device,
@@ -74,7 +70,6 @@ impl Connection {
             keepers_bell: bell()?,
             listener,
             group,
-            hidden_root,
         })
     }
 
@@ -112,7 +107,6 @@ impl Connection {
             self.spill.0.as_fd(),
         ];
         descriptors.extend(self.group.iter().map(|group| group.0.as_fd()));
-        descriptors.extend(self.device.sources().skip(1).chain(self.hidden_root.as_ref().map(AsFd::as_fd)));
         let node = self.shared.nodes.load(SeqCst).to_ne_bytes();
         let mut space = [MaybeUninit::uninit(); rustix::cmsg_space!(ScmRights(DESCRIPTORS))];
         let mut control = SendAncillaryBuffer::new(&mut space);
@@ -132,25 +126,12 @@ impl Connection {
             return Err(io::ErrorKind::UnexpectedEof.into());
         };
         let mut next = || descriptors.next().ok_or(io::ErrorKind::UnexpectedEof);
-        let (device, memory) = (next()?.into(), File::from(next()?));
+        let (device, memory) = (Device(Arc::new(next()?)), File::from(next()?));
         let (shared, nodes_bell, keepers_bell) = (Shared::map(&memory)?, Bell(next()?), Bell(next()?));
         let (listener, spill) = (next()?.into(), Arc::new(SpillFile(next()?.into())));
         let group = next().ok().map(Group);
-        let (device, hidden_root) = (Device(device, next().ok().map(Arc::new)), next().ok());
-        HAS_TWINS.store(device.1.is_some(), SeqCst);
         let backlog = Backlog::default();
-        Ok(Connection {
-            device,
-            shared,
-            memory,
-            spill,
-            backlog,
-            nodes_bell,
-            keepers_bell,
-            listener,
-            group,
-            hidden_root,
-        })
+        Ok(Connection { device, shared, memory, spill, backlog, nodes_bell, keepers_bell, listener, group })
     }
 }
 

@@ -5,6 +5,7 @@
 
 use std::os::fd::OwnedFd;
 use std::path::Path;
+use std::sync::Arc;
 use std::{io, thread};
 
 use rustix::event::{PollFd, PollFlags, poll};
@@ -30,7 +31,7 @@ pub fn cover_instead(dir: &Path) -> io::Result<()> {
 ///
 /// It is listed while it still lies beneath another. So that other is a cover whose callers wait, and are then sent on.
 pub fn mount_instead(dir: &Path, source: &Path, kind: &str) -> io::Result<OwnedFd> {
-    let waiting = Device::new(replace(dir, COVER_NAME.as_ref(), "fuse")?);
+    let waiting = Device(Arc::new(replace(dir, COVER_NAME.as_ref(), "fuse")?));
     let device = replace(dir, source, kind)?;
     thread::Builder::new().name("cover".into()).spawn(move || send_callers_on(&waiting))?;
     Ok(device)

@@ -119,7 +119,7 @@ pub fn keeper() -> io::Result<()> {
         alarm.set(due);
         let mut sources = vec![alarm.as_fd(), connection.keepers_bell.0.as_fd()];
         sources.extend(node.is_none().then(|| connection.listener.as_fd()));
-        sources.extend(connection.device.sources().filter(|_| can_collect));
+        sources.extend(can_collect.then(|| connection.device.0.as_fd()));
         let mut events = Vec::from_iter(sources.iter().map(|source| PollFd::new(source, PollFlags::IN)));
         // The node rings if the connection ends. Every request wakes all who poll the device, whatever they poll it for.
         events.extend(node.iter().map(|(_, link)| PollFd::new(link, PollFlags::RDHUP)));
@@ -145,7 +145,6 @@ fn begin_lapse(Connection { device, shared, .. }: &Connection, sweep: &mut Sweep
     for (_, note) in shared.notes.cells() {
         match note {
             Some(Note::Timed(vnode)) => _ = caches::expire(device.0.as_fd(), vnode),
-            Some(Note::Twin { vnode, .. }) => device.expire_twin(vnode),
             Some(Note::Open(open)) if !open.is_directory => _ = ranks.entry(open.vnode).or_default(),
             Some(Note::Slow(vnode, rank)) => _ = ranks.insert(vnode, rank),
             Some(Note::Lingering(vnode)) => _ = lingering.insert(vnode),

@@ -1,7 +1,6 @@
 //! The node's side of its keeper: starting one, replacing it, and telling it what it needs.
 
 use std::cell::{Cell, RefCell};
-use std::os::fd::AsFd;
 use std::os::fd::OwnedFd;
 use std::os::unix::fs::MetadataExt;
 use std::os::unix::process::CommandExt;
@@ -158,9 +157,7 @@ impl Link {
             connection.shared.notes.cells().filter(|(_, note)| note.is_none()).map(|(id, _)| id).collect();
         let system = rustix::system::sysinfo();
         let memory_bytes = system.totalram * u64::from(system.mem_unit);
-        let hidden =
-            connection.hidden_root.as_ref().and_then(|it| crate::twins::device_number(it.as_fd()).ok());
-        let dirty_limit = RefCell::new(DirtyLimit::new(connection.shared.device_number.load(SeqCst), hidden));
+        let dirty_limit = RefCell::new(DirtyLimit::new(connection.shared.device_number.load(SeqCst)));
         let (spill, spills) = Default::default();
         Link {
             connection,
@@ -245,10 +242,6 @@ impl Keeper for Link {
         self.connection.shared.notes.erase(note);
         self.dirty_limit.borrow_mut().remove(note);
         self.empty_cells.borrow_mut().push(note);
-    }
-
-    fn expect_stores_to_twins(&self, are_expected: bool) {
-        self.dirty_limit.borrow_mut().expect_stores_to_twins(are_expected);
     }
 
     fn spill(&self, bytes: Bytes) -> DiskJob<DiskJob<Bytes>> {

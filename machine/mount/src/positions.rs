@@ -6,7 +6,7 @@
 use std::fs::File;
 use std::io::{self, Seek};
 use std::os::fd::AsRawFd;
-use std::sync::mpsc;
+use std::sync::{Arc, mpsc};
 use std::thread;
 
 use io_uring::{IoUring, opcode, types};
@@ -60,7 +60,7 @@ fn serve(tell: &mpsc::Sender<String>) -> Result<(), MountError> {
     close_all_but([0, 1, 2])?;
     let device = open_device()?;
     let options = format!("fd={},rootmode=100000,user_id=0,group_id=0,allow_other", device.as_raw_fd());
-    let (mount, device) = (mount_nowhere("trial".as_ref(), "fuse", &options)?, Device::new(device));
+    let (mount, device) = (mount_nowhere("trial".as_ref(), "fuse", &options)?, Device(Arc::new(device)));
     negotiate(&device)?;
     let _nobody_may_be_left =
         tell.send(format!("/proc/self/task/{}/fd/{}", this_thread(), mount.as_raw_fd()));

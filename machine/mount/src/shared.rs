@@ -17,7 +17,7 @@ use rustix::fs::{MemfdFlags, fstat, ftruncate, memfd_create};
 use rustix::mm::{Advice, MapFlags, ProtFlags, madvise, mmap};
 use zerocopy::IntoBytes;
 
-pub use self::layout::Layout;
+pub use self::layout::{Layout, check_mount_of};
 pub(crate) use self::notes::NoteTable;
 pub(crate) use self::slots::{Holder, Slot, Slots};
 use crate::linux::Hurried;
@@ -63,8 +63,8 @@ pub(crate) struct Shared {
     /// Nonzero if an operator has asked for a new keeper, until that has started.
     pub wants_new_keeper: AtomicU32,
     pub hurried: Hurried,
-    /// The process that sends the node's notices to the [hidden mount](crate::twins), or zero.
-    pub twins_notices: AtomicU64,
+    /// 40c8c4e3 takes this for the id of a process.
+    always_zero: AtomicU64,
     /// For fields that a later release can add without a new [`Layout`].
     spare: [AtomicU64; 30],
     pub slots: Slots,
@@ -86,7 +86,7 @@ impl SharedInstant {
 
 impl Shared {
     pub fn create() -> io::Result<OwnedFd> {
-        let memory = memfd_create("larkfs-mount", MemfdFlags::CLOEXEC)?;
+        let memory = memfd_create(layout::MEMORY_NAME, MemfdFlags::CLOEXEC)?;
         rustix::io::write(&memory, Layout::stamped().as_bytes())?;
         ftruncate(&memory, size_of::<Shared>() as u64)?;
         Ok(memory)
@@ -95,9 +95,8 @@ impl Shared {
     /// It stays mapped until the process ends.
     #[expect(unsafe_code)]
     pub fn map(memory: impl AsFd) -> io::Result<&'static Shared> {
-        let (len, mut layout) = (size_of::<Shared>(), Layout::default());
-        rustix::io::pread(&memory, layout.as_mut_bytes(), 0)?;
-        layout.check()?;
+        let len = size_of::<Shared>();
+        layout::check_memory(memory.as_fd())?;
         if fstat(&memory)?.st_size < len as i64 {
             return Err(io::ErrorKind::UnexpectedEof.into());
         }

@@ -8,4 +8,4 @@ mod request;
 
 pub(crate) use self::device::{Device, Head, ReplyHeader};
 pub(crate) use self::reply::Reply;
-pub(crate) use self::request::{HAS_TWINS, REQUEST_BYTES_MAX, Request, WRITE_BYTES_MAX, twinned};
+pub(crate) use self::request::{REQUEST_BYTES_MAX, Request, WRITE_BYTES_MAX};

@@ -73,28 +73,37 @@ mod tests {
     use super::*;
 
     const OF_0B44131A: Dialect = Dialect { levels: Levels([7, 1]), fingerprint: 1_647_348 };
+    const OF_40C8C4E3: Dialect = Dialect { levels: Levels([8, 1]), fingerprint: 13_715_317 };
 
     #[test]
     fn builds_talk_only_if_they_mean_the_same_by_a_level_that_both_speak() {
         let build = |newest, before, fingerprint| Dialect { levels: Levels([newest, before]), fingerprint };
         for (theirs, verdict) in [
             (OF_0B44131A, Ok(())),
-            (build(8, 1, 0), Ok(())),
-            (build(9, 1, 0), Ok(())),
-            (build(9, 1, 99), Ok(())),
+            (OF_40C8C4E3, Ok(())),
+            (build(9, 2, 0), Ok(())),
+            (build(10, 1, 0), Ok(())),
+            (build(10, 1, 99), Ok(())),
             (build(6, 0, 0), Err(Mismatch::Level(Level(6)))),
-            (build(10, 1, 0), Err(Mismatch::Level(Level(10)))),
+            (build(11, 1, 0), Err(Mismatch::Level(Level(11)))),
             (build(7, 1, 0), Err(Mismatch::Build)),
             (build(7, 1, 99), Err(Mismatch::Build)),
+            (build(8, 1, 0), Err(Mismatch::Build)),
             (build(8, 1, 99), Err(Mismatch::Build)),
+            (build(9, 2, 99), Err(Mismatch::Build)),
         ] {
             assert_eq!(theirs.check(Level(7)), verdict, "{theirs:?}");
         }
     }
 
     #[test]
-    fn the_release_before_is_shown_its_own_level_and_fingerprint() {
-        let shown = Dialect::towards(Some(OF_0B44131A.levels), Level(7));
-        assert_eq!((shown.levels.newest(), shown.fingerprint), (Level(7), OF_0B44131A.fingerprint));
+    fn an_earlier_release_is_shown_its_own_level_and_fingerprint() {
+        for theirs in [OF_0B44131A, OF_40C8C4E3] {
+            let shown = Dialect::towards(Some(theirs.levels), Level(7));
+            assert_eq!(
+                (shown.levels.newest(), shown.fingerprint),
+                (theirs.levels.newest(), theirs.fingerprint)
+            );
+        }
     }
 }

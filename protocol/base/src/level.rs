@@ -8,7 +8,7 @@ use serde::{Deserialize, Serialize};
 /// A set of layouts. A release that changes any layout has a new level.
 ///
 /// 1 and 3: disks that only the crate `larkfs-upgrade` reads. 4: commit ea180212, which called its messages version 5. 6: release 0.2.0.
-/// 7: commit 0b44131a. 8: release 0.3.0.
+/// 7: commit 0b44131a. 8: commit 40c8c4e3. 9: not yet released.
 #[derive(Debug, Clone, Copy, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
 pub struct Level(pub u8);
 
@@ -17,14 +17,15 @@ impl Level {
     pub const UNMARKED: Level = Level(4);
     /// The lowest that a cluster with this program in it can have.
     pub const OLDEST_SPOKEN: Level = Level(7);
-    pub const NEWEST: Level = Level(8);
+    pub const NEWEST: Level = Level(9);
 
     /// What stands beside this level's number on disks and in handshakes.
     pub fn fingerprints(self) -> Fingerprints {
         match self {
             Level::NEWEST => Build::this().fingerprints,
-            // 0b44131a went out with these in it, and refuses every peer and disk of its level that has others.
+            // 0b44131a and 40c8c4e3 went out with these in them, and refuse every peer and disk of their level that has others.
             Level(7) => Fingerprints { disk: 0x92_66a3, wire: 0x19_22f4 },
+            Level(8) => Fingerprints { disk: 0x37_fa5f, wire: 0xd1_4775 },
             _ => Fingerprints::NONE,
         }
     }

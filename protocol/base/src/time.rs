@@ -40,9 +40,9 @@ impl Timestamp {
         self.since_1970().saturating_sub(earlier.since_1970())
     }
 
-    /// A time before 1970 counts as its start.
-    pub fn later_by(self, duration: Duration) -> Timestamp {
-        let time = self.since_1970().saturating_add(duration);
+    /// It goes back no further than 1970.
+    pub fn earlier_by(self, duration: Duration) -> Timestamp {
+        let time = self.since_1970().saturating_sub(duration);
         Timestamp { seconds: time.as_secs().try_into().unwrap_or(i64::MAX), nanos: time.subsec_nanos() }
     }
 

@@ -283,8 +283,7 @@ impl Locks {
         let mut mapped = self.files.all();
         mapped.retain(|file| {
             (file.ino == locked || file.sharing.get() == Sharing::No)
-                && (self.files.present_and_former_mappers(file).next().is_some()
-                    || file.tenure.is(crate::files::Activity::WritingUnseen))
+                && self.files.present_and_former_mappers(file).next().is_some()
         });
         if mapped.is_empty() {
             return written;

@@ -42,9 +42,6 @@ impl Vfs {
         if self.has_taker(vnode) {
             Box::pin(self.look_for_stamp(vnode)).await;
         }
-        if self.twins.is_caching(vnode) {
-            Box::pin(self.gather_from_twin(vnode)).await;
-        }
         self.await_before_retry(origin, vnode).await;
         let mut attr = self.present_attr(vnode).await?;
         if fh.is_some() && self.await_swept_write(origin, vnode).await {
@@ -160,7 +157,6 @@ impl Vfs {
         if let Errand::Refresh(of, attr) = errand
             && of == vnode
             && !self.has_taker(vnode)
-            && self.prepare_twin_for_refresh(origin, vnode, attr.size).await
         {
             self.note_refresher(origin, vnode, attr.size);
             return Ok(self.before_unlinks(vnode, self.with_newest_rights(vnode, *attr)));
@@ -176,9 +172,6 @@ impl Vfs {
 
     pub async fn setattr(&self, origin: Origin, vnode: Vnode, change: AttrChange) -> Result<AttrReply> {
         self.note_locked(vnode);
-        if self.twins.is_in_use(vnode) {
-            Box::pin(self.prepare_twin_for_change(origin, vnode, change)).await;
-        }
         match self.errands.of(origin) {
             None => {}
             Some(Errand::ShowTimes) => return self.present_times(origin, vnode),
@@ -216,11 +209,7 @@ impl Vfs {
         let changed: Result<Attr> = changed.await;
         ScopeGuard::into_inner(unanswered);
         let reply = self.impose(origin, vnode, vnode, changed?);
-        if set.size.is_some() {
-            self.note_that_writes_will_ask(vnode);
-            self.lengthen_twin(vnode, reply.attr.size).await;
-            self.resize_twin(vnode, reply.attr.size).await;
-        }
+        set.size.inspect(|_| self.note_that_writes_will_ask(vnode));
         Ok(reply)
     }
 

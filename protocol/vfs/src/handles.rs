@@ -86,10 +86,6 @@ impl Handles {
         self.open.borrow().get(&fh).map(|(open, _)| open.flags)
     }
 
-    pub fn opener(&self, fh: Fh) -> Option<u32> {
-        self.open.borrow().get(&fh).map(|(open, _)| open.uid)
-    }
-
     pub fn has_reader(&self, vnode: Vnode) -> bool {
         self.has_any(vnode, |flags| flags.access == AccessMode::ReadOnly)
     }
@@ -98,10 +94,9 @@ impl Handles {
         self.open.borrow().values().any(|(open, _)| open.vnode == vnode && matches(open.flags))
     }
 
-    /// An earlier process may have found the kernel less able. A twin's own handle is always cached.
-    pub fn may_have_cached_writer(&self, vnode: Vnode, abilities: Abilities, has_twin: bool) -> bool {
-        let advances_direct_files =
-            abilities.advances_direct_files && !has_twin && self.inherited_of(vnode).is_empty();
+    /// An earlier process may have found the kernel less able.
+    pub fn may_have_cached_writer(&self, vnode: Vnode, abilities: Abilities) -> bool {
+        let advances_direct_files = abilities.advances_direct_files && self.inherited_of(vnode).is_empty();
         let abilities = Abilities { advances_direct_files, ..abilities };
         self.has_any(vnode, |flags| flags.access != AccessMode::ReadOnly && !flags.is_direct(abilities))
     }

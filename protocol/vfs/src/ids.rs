@@ -18,8 +18,6 @@ impl Vnode {
     /// See `side_door`. The root needs no alias.
     pub const SIDE_DOOR: Vnode = Vnode(Ino::ROOT.0 | 1 << Self::ALIAS_SHIFT);
     pub const ALIAS_MAX: u8 = 63;
-    /// This release gives it to no vnode.
-    pub(crate) const TWINS_ALIAS: u8 = Self::ALIAS_MAX / 2;
     const ALIAS_SHIFT: u32 = 41;
     const ALIAS_MASK: u64 = (Self::ALIAS_MAX as u64) << Self::ALIAS_SHIFT;
 
@@ -34,16 +32,6 @@ impl Vnode {
 
     pub fn alias(self) -> u8 {
         ((self.0 & Self::ALIAS_MASK) >> Self::ALIAS_SHIFT) as u8
-    }
-
-    /// The node id of its twin (see `twins`), by which requests from the hidden mount are told. Only alias zero can have one.
-    pub fn twin(self) -> Vnode {
-        Vnode(self.0 | u64::from(Self::TWINS_ALIAS) << Self::ALIAS_SHIFT)
-    }
-
-    /// The vnode whose twin this is. The ids of snapshots have the highest bit, and any others.
-    pub fn twinned(self) -> Option<Vnode> {
-        (self.alias() == Self::TWINS_ALIAS && self.0.cast_signed() > 0).then(|| Vnode(self.ino().0))
     }
 
     /// Doubles (see `renames`) take their aliases from the top.

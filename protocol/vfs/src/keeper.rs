@@ -51,9 +51,6 @@ pub trait Keeper {
 
     fn erase(&self, note: NoteId);
 
-    /// Meanwhile the hidden mount may have no more dirty pages than the visible one, since a lapse must bring them all in.
-    fn expect_stores_to_twins(&self, _are_expected: bool) {}
-
     /// Puts the bytes of a waiting write on a local disk, as the keeper does in a lapse. The second job reads them back.
     fn spill(&self, bytes: Bytes) -> DiskJob<DiskJob<Bytes>>;
 

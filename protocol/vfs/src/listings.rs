@@ -45,7 +45,7 @@ impl Vfs {
         let client = self.client.as_user(self.kernel.account(origin.uid));
         let fh =
             self.handles.add(client.opendir(dir.ino()).await?, dir, true, OpenFlags::default(), origin.uid);
-        Ok(OpenReply { fh, direct_io: false, keep_cache: false, no_flush: false, backing: None })
+        Ok(OpenReply { fh, direct_io: false, keep_cache: false, no_flush: false })
     }
 
     /// Up to `limit` entries, for as long as each `fits` after those before it. None means the end.

@@ -18,9 +18,7 @@ const LOCKED: larkfs_fs::Error = larkfs_fs::Error::Refused(Refusal::Locked);
 impl Vfs {
     /// `SETLK`.
     pub async fn try_lock(&self, origin: Origin, fh: Fh, lock: Lock) -> Result<()> {
-        self.await_closes_of_twin(fh).await;
         self.client_of(origin).lock(fh.handle(), lock, false).await?;
-        self.rest_all_twins().await;
         self.await_true_sizes().await;
         Ok(())
     }
@@ -34,7 +32,6 @@ impl Vfs {
         lock: Lock,
         signal: impl Future<Output = ()>,
     ) -> Result<()> {
-        self.await_closes_of_twin(fh).await;
         let (client, handle) = (self.client_of(origin), fh.handle());
         let (account, mut signal) = (client.as_user(self.kernel.account(origin.uid)), pin!(signal));
         loop {
@@ -48,7 +45,6 @@ impl Vfs {
                 Either::Right((waited, _)) => waited?,
             }
         }
-        self.rest_all_twins().await;
         self.await_true_sizes().await;
         Ok(())
     }

@@ -88,13 +88,12 @@ pub enum Note {
         thread: u32,
         process: u32,
     },
-    /// From level 8, as is the next. The open file has a twin, which is retired unless it has an `owner`.
+    /// Only 40c8c4e3 wrote this and the next, on a mount that no later build takes over. They keep their numbers.
     Twin {
         vnode: Vnode,
         backing: u32,
         owner: Option<Fh>,
     },
-    /// The handle is passed through, and this thread has opened the twin or is about to.
     Passed {
         fh: Fh,
         opener: u32,

@@ -21,7 +21,7 @@ impl Vfs {
         let (mut bookmarks, mut directories) = (BTreeMap::new(), BTreeMap::new());
         let (mut written, mut will_ask, mut readers) = (Vec::new(), Vec::new(), Vec::new());
         let (mut cuts, mut former_ends, mut lookups) = (Vec::new(), Vec::new(), Vec::new());
-        let (mut refreshers, mut twins, mut passed) = (Vec::new(), Vec::new(), Vec::new());
+        let mut refreshers = Vec::new();
         let unanswered = BTreeSet::from_iter(notes.iter().filter_map(|(note, _)| match *note {
             Note::Opening(fh) => Some(fh),
             _ => None,
@@ -53,8 +53,7 @@ impl Vfs {
                 Note::Refresher { vnode, size, thread, process } => {
                     refreshers.push((vnode, size, thread, process, noted))
                 }
-                Note::Twin { vnode, backing, owner } => twins.push((owner, vnode, backing, noted)),
-                Note::Passed { fh, opener, has_opened } => passed.push((fh, opener, has_opened, noted)),
+                Note::Twin { .. } | Note::Passed { .. } => {}
                 Note::FormerEnds(vnode, least, most) => former_ends.push((vnode, least..=most, noted)),
                 Note::RefusedRegion(region, thread) => self.refused_regions.add(region, thread, Some(noted)),
                 Note::LookedUp { thread, turn, place, given, names_version } => {
@@ -100,15 +99,6 @@ impl Vfs {
             let Some(pages) = self.pages.of(vnode) else { continue };
             threads.into_iter().for_each(|thread| pages.padding.note_reader(thread));
         }
-        passed
-            .into_iter()
-            .for_each(|(fh, opener, has_opened, noted)| self.inherit_passed(fh, opener, has_opened, noted));
-        // A process that dies just as it retires one leaves two notes.
-        twins.sort_by_key(|&(owner, vnode, ..)| (vnode, owner));
-        twins.dedup_by_key(|&mut (_, vnode, ..)| vnode);
-        twins
-            .into_iter()
-            .for_each(|(owner, vnode, backing, noted)| self.inherit_twin(vnode, backing, owner, noted));
         let mut errands =
             BTreeMap::from_iter(cuts.iter().map(|&(vnode, size, _)| ((vnode, size), Vec::new())));
         for (vnode, size, thread, process, noted) in refreshers {

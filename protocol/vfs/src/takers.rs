@@ -185,8 +185,6 @@ impl Vfs {
     /// Completes the answer to a `LINK`, `CREATE` or the like, whose vnode the kernel has already.
     pub(crate) async fn impose_entry(&self, origin: Origin, entry: EntryReply, lock: Vnode) -> EntryReply {
         let (vnode, pages) = (entry.vnode, self.pages.of(entry.vnode));
-        // Its caller has the inode's lock, or has opened the file and so retired the twin.
-        self.gather_from_twin(vnode).await;
         let sized = self.with_kernels_size(vnode, entry.attr.attr);
         let (pause, mut attr) = match pages.filter(|_| lock != vnode) {
             // A write that is under way would change the size.

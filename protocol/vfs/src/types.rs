@@ -128,14 +128,6 @@ pub struct OpenReply {
     pub keep_cache: bool,
     /// `FOPEN_NOFLUSH`, which kernels before 5.16 ignore.
     pub no_flush: bool,
-    /// `FOPEN_PASSTHROUGH`, with the number of the file's twin.
-    pub backing: Option<u32>,
-}
-
-impl OpenReply {
-    pub fn for_errand(backing: Option<u32>) -> OpenReply {
-        OpenReply { fh: Fh::OF_ERRANDS, direct_io: false, keep_cache: true, no_flush: true, backing }
-    }
 }
 
 /// All that a restarted node needs in order to serve a handle.

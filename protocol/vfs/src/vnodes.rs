@@ -223,7 +223,6 @@ impl Vnodes {
             None => {
                 let mut all = self.known.borrow_mut();
                 let mut free = (0..=Vnode::ALIAS_MAX)
-                    .filter(|&it| it != Vnode::TWINS_ALIAS)
                     .map(|it| Vnode::new(attr.ino, it))
                     .filter(|it| !all.contains_key(it));
                 // The kernel may still have a double from an earlier process, and could not move that inside a `rename`.

@@ -263,10 +263,7 @@ impl Vfs {
             pages.writing.pauses.first_piece.set(first_piece);
             let is_saved_apart = may_be_first && place == Place::End && saving == Saving::Now;
             let wanted = is_saved_apart.then(|| self.client.want_write(vnode.ino()));
-            let written = self
-                .client
-                .write_unannounced(handle, larkfs_fs::Write { place, data, revoke, saving })
-                .await?;
+            let written = self.client.write_unannounced(handle, place, data, revoke, saving).await?;
             // Otherwise the `FSYNC` that follows waits for that.
             must_be_announced = written == Written::Committed && !(flags.sync && is_cached);
             wanted.into_iter().for_each(|wanted| self.keep_token_for_rest(&pages, wanted));
@@ -308,9 +305,6 @@ impl Vfs {
             pages.swept().await;
         }
         pages.writing.strays.until_size_has_risen().await;
-        if grows && flags.direct {
-            self.raise_twin(vnode, aim.end).await;
-        }
         if grows || !is_in_pages {
             self.note_aim(&pages, origin.thread, aim.clone());
         }
@@ -401,8 +395,6 @@ impl Vfs {
         let pages = self.pages.of(vnode).ok_or(Error::Unusable)?;
         let _locked = (pages.writing.former_ends.begin_request(), pages.writing.pauses.idle());
         pages.writing.contest.end();
-        self.rest_twin(vnode).await;
-        self.drain_twin(vnode).await;
         self.hear_witnesses(&pages).await;
         let append = pages.writing.awaiting_fsync.take().filter(|it| it.0 == origin.thread);
         let saved =
@@ -424,7 +416,6 @@ impl Vfs {
         self.note_close(&pages, fh);
         pages.writing.closes.note(fh, origin.thread);
         pages.writing.contest.end();
-        self.rest_twin_for_close(vnode).await;
         self.hear_witnesses(&pages).await;
         let owner = LockOwner { family: LockFamily::Fcntl, id: lock_owner };
         let handle = self.handle_after_stores(vnode, fh).await;

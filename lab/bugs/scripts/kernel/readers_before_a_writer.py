@@ -1,7 +1,6 @@
 """A crash leaves the kernel's size too large. Many fills then stand at one page, before a writer that keeps it so.
 
 Exits 1 if anybody is still waiting 15 s after the restart, or if a reader that opens the file again fails again.
-With `twins`, the writer has made the file, which so has a twin.
 """
 import contextlib
 import mmap
@@ -16,8 +15,6 @@ from pathlib import Path
 from common import judge, say
 
 READERS, SAVED = 20, b"x" * 100
-if HAS_TWINS := "twins" in sys.argv:
-    os.environ["LARKFS_TWINS"] = "true"
 
 
 def start(call: Callable[..., None], *arguments: object) -> multiprocessing.process.BaseProcess:
@@ -44,13 +41,8 @@ def write(file: int) -> None:
 
 
 def load_and_write_after_a_crash(path: Path, node: int) -> None:
-    os.setpgrp()
-    if HAS_TWINS:
-        os.write(file := os.open(path, os.O_RDWR | os.O_CREAT), SAVED), os.fsync(file)
-    else:
-        path.write_bytes(SAVED)
-        file = os.open(path, os.O_RDWR)
-    pages = mapped(path)
+    path.write_bytes(SAVED)
+    file, pages = os.open(path, os.O_RDWR), mapped(path)
     os.pwrite(file, b"lost", len(SAVED))
     os.kill(node, signal.SIGKILL)
     time.sleep(1)
@@ -70,12 +62,9 @@ def case(cluster) -> bool:
     job.join(15)
     is_waiting = job.is_alive()
     say("the programs are still waiting" if is_waiting else "the programs have ended")
-    if is_waiting and job.pid:
-        os.killpg(job.pid, signal.SIGKILL)
-        return True
     job.join()
     say(f"{job.exitcode} readers have failed twice")
-    return job.exitcode != 0
+    return is_waiting or job.exitcode != 0
 
 
 judge(case, 5, "--capacity", "256MiB")

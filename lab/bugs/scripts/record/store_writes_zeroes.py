@@ -1,6 +1,5 @@
 """No fault. Node 0 appends to a file, with fsync. Node 1 cuts it back to 6,000 bytes now and then. Node 2 stores to byte 5,999
 through a shared mapping. Nobody ever writes a zero or makes a hole, so no read() may give one.
-With `twins`, node 2 has made each file and keeps it open, and the time is 45 s.
 
 Exits 1 if one does within 120 s, 0 if none does, 2 if the case could not be set up.
 """
@@ -9,8 +8,6 @@ from pathlib import Path
 from common import Cluster, say
 
 LIBC, FILES, BASE = ctypes.CDLL(None), 8, 6000
-if HAS_TWINS := "twins" in sys.argv:
-    os.environ["LARKFS_TWINS"] = "true"
 LIBC.mmap.restype = ctypes.c_void_p
 found = memoryview(mmap.mmap(-1, 64)).cast("q")
 
@@ -67,12 +64,9 @@ def main():
         c.up()
         pids, began = [], time.time()
         for file in range(FILES):
-            if HAS_TWINS:
-                os.write(kept := os.open(f"{c.mounts[2]}/{file}", os.O_RDWR | os.O_CREAT), b"a" * BASE), os.fsync(kept)
-            else:
-                Path(c.mounts[file % 5], str(file)).write_bytes(b"a" * BASE)
+            Path(c.mounts[file % 5], str(file)).write_bytes(b"a" * BASE)
             pids += [start(role, f"{mount}/{file}") for role, mount in zip((append, truncate, store, read), c.mounts)]
-        c.wait(lambda: found[1], 45 if HAS_TWINS else 120)
+        c.wait(lambda: found[1], 120)
         took = time.time() - began
         for pid in pids:
             os.kill(pid, signal.SIGKILL)

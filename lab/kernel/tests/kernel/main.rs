@@ -27,5 +27,4 @@ mod strays;
 mod stress;
 mod synchronous;
 mod turns;
-mod twins;
 mod writes;

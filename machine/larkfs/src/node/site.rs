@@ -83,7 +83,6 @@ impl Site {
             home::has_joined(&disk),
             options.boot_wait,
             options.risk_wrong_answers,
-            options.twins,
         )?;
         Ok(Site { mount, disk, network, threads, address, address_watch, http, listener, config })
     }

@@ -66,6 +66,7 @@ impl Predecessor {
     pub(super) fn agree_to_replace(&self, options: &NodeOptions) -> Result<()> {
         let (format, level) = (DiskFormat(self.disk_format), self.cluster_level);
         self.layout.check()?;
+        larkfs_mount::check_mount_of(std::os::unix::process::parent_id())?;
         ensure!(format.is_readable(), "it cannot read a data directory of format {format}");
         ensure!(
             (Level::OLDEST_SPOKEN..=Level::NEWEST).contains(&level),

@@ -83,12 +83,11 @@ impl From<EntryReply> for EntryOut {
 }
 
 impl From<OpenReply> for OpenOut {
-    fn from(OpenReply { fh, direct_io, keep_cache, no_flush, backing }: OpenReply) -> OpenOut {
+    fn from(OpenReply { fh, direct_io, keep_cache, no_flush }: OpenReply) -> OpenOut {
         let flag = |is_set, bits| if is_set { bits } else { 0 };
         let open_flags = flag(direct_io, abi::FOPEN_DIRECT_IO)
-            | flag(backing.is_some(), abi::FOPEN_PASSTHROUGH)
-            | flag(keep_cache && backing.is_none(), abi::FOPEN_KEEP_CACHE | abi::FOPEN_CACHE_DIR)
+            | flag(keep_cache, abi::FOPEN_KEEP_CACHE | abi::FOPEN_CACHE_DIR)
             | flag(no_flush, abi::FOPEN_NOFLUSH);
-        OpenOut { fh: fh.0, open_flags, backing_id: backing.unwrap_or(0) }
+        OpenOut { fh: fh.0, open_flags, padding: 0 }
     }
 }

@@ -38,7 +38,6 @@ impl Calls {
                 let opened = OpenReply {
                     fh: Fh(browser.open(id)?),
                     direct_io: false,
-                    backing: None,
                     keep_cache: false,
                     no_flush: true,
                 };

@@ -7,7 +7,6 @@ use std::thread;
 
 use rustix::fs::{AtFlags, Mode, OFlags, StatxFlags, makedev, open, openat, statx, syncfs};
 
-use crate::connection::Connection;
 use crate::linux::callers::this_thread;
 use crate::shared::Shared;
 use crate::table;
@@ -49,11 +48,8 @@ pub(super) fn find_root(shared: &Shared) -> Option<OwnedFd> {
 }
 
 /// Has the kernel write all dirty pages back in long requests. A sweep would write them one at a time.
-pub(super) fn write_pages(connection: &Connection) {
-    let (shared, hidden) =
-        (connection.shared, connection.hidden_root.as_ref().and_then(|it| it.try_clone().ok()));
+pub(super) fn write_pages(shared: &'static Shared) {
     let open_root =
         || openat(find_root(shared)?, ".", OFlags::DIRECTORY | OFlags::CLOEXEC, Mode::empty()).ok();
-    let _or_the_sweep_does =
-        OwnThread::WritingPages.spawn(shared, move || _ = (hidden.map(syncfs), open_root().map(syncfs)));
+    let _or_the_sweep_does = OwnThread::WritingPages.spawn(shared, move || _ = open_root().map(syncfs));
 }

@@ -11,7 +11,7 @@ use std::sync::atomic::Ordering::SeqCst;
 
 use larkfs_base::Instant;
 use larkfs_runtime::now;
-use larkfs_vfs::{Fh, Note, OpenReply, SPILLING_BYTES_MAX, UNSPILLED_BYTES_MAX, Vnode};
+use larkfs_vfs::{Fh, OpenReply, SPILLING_BYTES_MAX, UNSPILLED_BYTES_MAX, Vnode};
 use rustix::io::Errno;
 
 use super::LOOK_INTERVAL;
@@ -22,7 +22,6 @@ use crate::connection::Connection;
 use crate::linux::caches;
 use crate::patience::{is_forsaken, is_gone};
 use crate::shared::{Holder, Slot};
-use crate::twins;
 use crate::wire::abi::{Attr, AttrOut, HandleIn, LkIn, OpenOut, op};
 use crate::wire::{Reply, Request};
 
@@ -83,8 +82,6 @@ impl StandIn<'_> {
                 self.refuse_for_node(slot, &request);
             } else if slot.holder() != Holder::Spool {
                 continue;
-            } else if request.is_twins_setattr() && !request.is_truncation() {
-                self.answer_twins_times(slot, &request);
             } else if now() >= shared.refusing_from.get() || closes_own_file(&request) {
                 self.refuse(slot, &request, Errno::NOTCONN);
             } else if request.header.opcode == op::SYNCFS {
@@ -111,7 +108,7 @@ impl StandIn<'_> {
             && !sweep.seeks_anchors()
             && std::mem::replace(&mut self.dirty_lapse, shared.lapses.load(SeqCst)) != self.dirty_lapse
         {
-            write_pages(self.connection);
+            write_pages(shared);
         }
         can_collect
     }
@@ -162,22 +159,12 @@ impl StandIn<'_> {
     /// The kernel is made to throw away any attributes that it is given.
     fn answer_own(&self, slot: &Slot, request: &Request) {
         let (device, attr) = (&self.connection.device, Attr { mode: libc::S_IFDIR, ..Attr::default() });
-        let backing_in = |(_, note)| match note {
-            Some(Note::Twin { vnode, backing, .. }) if vnode == request.vnode() && !request.is_twins() => {
-                Some(backing)
-            }
-            _ => None,
-        };
-        let opened = || {
-            OpenReply::for_errand(
-                device.1.as_ref().and_then(|_| self.connection.shared.notes.cells().find_map(backing_in)),
-            )
-        };
+        let opened = OpenReply { fh: Fh::OF_ERRANDS, direct_io: false, keep_cache: true, no_flush: true };
         let reply = match request.header.opcode {
             op::GETATTR if request.vnode() == Vnode::ROOT => {
                 Ok(Reply::of(&AttrOut { attr, ..AttrOut::default() }))
             }
-            op::OPEN | op::OPENDIR => Ok(Reply::of(&OpenOut::from(opened()))),
+            op::OPEN | op::OPENDIR => Ok(Reply::of(&OpenOut::from(opened))),
             _ => Err(Errno::NODATA),
         };
         if device.is_pending(request.header.unique) {
@@ -187,21 +174,10 @@ impl StandIn<'_> {
         }
     }
 
-    /// Otherwise every `sync` on the machine would wait for the node. It is always right for a twin to write through.
-    fn answer_twins_times(&self, slot: &Slot, request: &Request) {
-        if self.discard(slot, request) {
-            let reply = AttrOut { attr: twins::attr_of(request.vnode(), true), ..AttrOut::default() };
-            self.connection.device.reply(request.header.unique, Ok(Reply::of(&reply)));
-        }
-    }
-
     fn refuse(&self, slot: &Slot, request: &Request, errno: Errno) {
         let (Connection { device, shared, .. }, unique) = (self.connection, request.header.unique);
         let must_take_effect = match request.header.opcode {
-            // Beside twins, the node counts the files that it has opened for errands.
-            opcode if closes_own_file(request) => {
-                device.1.is_some() && opcode != op::FLUSH && !shared.slots.is_half_full()
-            }
+            _ if closes_own_file(request) => false,
             op::RELEASE | op::RELEASEDIR => true,
             // These give up locks. Any number can come, and the release of their handle does the same later.
             op::FLUSH => !shared.slots.is_half_full(),

@@ -13,6 +13,7 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::ops::Range;
+use std::os::fd::AsFd;
 use std::sync::{Arc, Mutex, MutexGuard, PoisonError};
 use std::thread;
 use std::time::{Duration, Instant};
@@ -21,6 +22,7 @@ use larkfs_vfs::Vnode;
 
 use super::pace::{Cores, Precedence};
 use crate::dirty_limit::HIDDEN_BYTES_MAX;
+use crate::linux::caches::drop_pages;
 use crate::shared::{Slot, Slots};
 use crate::wire::abi::{self, ReadIn, WriteIn, op};
 use crate::wire::{Device, Request};
@@ -138,7 +140,7 @@ impl Sweep {
             thread::scope(|scope| {
                 for _ in 0..2 {
                     for page in pages.clone() {
-                        let job = move || device.drop_pages(vnode, page);
+                        let job = move || drop_pages(device.0.as_fd(), vnode, page);
                         let _or_it_stays_in_sight = new_thread().spawn_scoped(scope, job);
                     }
                     thread::sleep(STUCK_AFTER);
@@ -202,7 +204,7 @@ impl Sweep {
             lock(&self.work).leave_out(vnode, &locked);
             // A write's page is locked only if it was not up to date. A fill's header may have been read before it was spoilt.
             if !request.is_fill() || slot.is_being_filled() || !self.device.is_pending(unique) {
-                self.spawn(move |device, _| device.drop_pages(vnode, locked));
+                self.spawn(move |device, _| drop_pages(device.0.as_fd(), vnode, locked));
             }
         }
     }
@@ -230,7 +232,7 @@ fn drop_pieces(device: &Device, shared: &Mutex<Work>) {
             (work.last_number, piece.vnode, piece.first_step(), Instant::now());
         work.running.insert(number, Running { piece, began, halve_at: began + STUCK_AFTER, looks: 0 });
         drop(work);
-        device.drop_pages(vnode, step);
+        drop_pages(device.0.as_fd(), vnode, step);
         let took = began.elapsed();
         work = lock(shared);
         let Some(Running { piece, .. }) = work.running.remove(&number) else { return };

@@ -6,7 +6,7 @@ use std::ffi::CStr;
 use std::io::{self, IoSlice};
 use std::num::NonZero;
 use std::ops::Range;
-use std::os::fd::{AsFd, AsRawFd, BorrowedFd, FromRawFd, OwnedFd, RawFd};
+use std::os::fd::{AsRawFd, BorrowedFd, FromRawFd, OwnedFd};
 use std::path::PathBuf;
 use std::ptr;
 use std::sync::OnceLock;
@@ -17,9 +17,6 @@ use rustix::fs::{Advice, AtFlags, Mode, OFlags, ResolveFlags, StatxFlags, chowna
 use rustix::param::page_size;
 use zerocopy::IntoBytes;
 
-use crate::wire::Device;
-
-const CACHESTAT: libc::c_long = 451;
 const NOTIFY_INVAL_INODE: u32 = 2;
 const NOTIFY_STORE: u32 = 4;
 /// The type of a file handle that has a 64-bit node id and a generation.
@@ -38,20 +35,6 @@ pub fn drop_pages(device: BorrowedFd, vnode: Vnode, bytes: Range<u64>) {
     {
         // No length means the rest of the file.
         invalidate(device, vnode, start, i64::try_from(bytes.end).map_or(0, |end| end - start));
-    }
-}
-
-impl Device {
-    pub fn expire_twin(&self, vnode: Vnode) {
-        self.1.as_ref().map(|hidden| expire(hidden.as_fd(), vnode.twin()));
-    }
-
-    /// The vnode's own, and those of any twin.
-    pub fn drop_pages(&self, vnode: Vnode, bytes: Range<u64>) {
-        if let Some(hidden) = self.1.as_ref().filter(|_| vnode.alias() == 0) {
-            drop_pages(hidden.as_fd(), vnode.twin(), bytes.clone());
-        }
-        drop_pages(self.0.as_fd(), vnode, bytes)
     }
 }
 
@@ -76,29 +59,12 @@ pub fn evict(file: BorrowedFd, bytes: &Range<u64>) -> io::Result<()> {
     Ok(fadvise(file, bytes.start - bytes.start % page_size() as u64, len, Advice::DontNeed)?)
 }
 
-/// `cachestat`, from Linux 6.5. It counts those that have yet to be filled too.
-#[expect(unsafe_code)]
-pub fn count_pages(file: BorrowedFd) -> Option<u64> {
-    let (whole_file, mut counts) = ([0u64; 2], [0u64; 5]);
-    // SAFETY: both arrays are as long as the kernel's structures.
-    let status =
-        unsafe { libc::syscall(CACHESTAT, file.as_raw_fd(), whole_file.as_ptr(), counts.as_mut_ptr(), 0) };
-    (status == 0).then_some(counts[0])
-}
-
 #[expect(unsafe_code)]
 pub fn write_pages(file: BorrowedFd, waits: bool) {
     let waiting =
         if waits { libc::SYNC_FILE_RANGE_WAIT_BEFORE | libc::SYNC_FILE_RANGE_WAIT_AFTER } else { 0 };
     // SAFETY: this call has no pointer.
     unsafe { libc::sync_file_range(file.as_raw_fd(), 0, 0, libc::SYNC_FILE_RANGE_WRITE | waiting) };
-}
-
-#[expect(unsafe_code)]
-pub fn begin_writing(file: BorrowedFd, bytes: Range<u64>) {
-    let [start, len] = [bytes.start, bytes.end - bytes.start].map(u64::cast_signed);
-    // SAFETY: this call has no pointer.
-    unsafe { libc::sync_file_range(file.as_raw_fd(), start, len, libc::SYNC_FILE_RANGE_WRITE) };
 }
 
 pub fn expire_name(vnode: Vnode) {
@@ -154,21 +120,16 @@ pub fn rename((dir, name): (Vnode, Name), (new_dir, new_name): (Vnode, Name)) ->
 }
 
 /// Needs no name and takes no lock. Fails if the kernel lacks the vnode.
+#[expect(unsafe_code)]
 pub fn open(vnode: Vnode, flags: OFlags) -> io::Result<OwnedFd> {
     if let Some(door) = SIDE_DOOR.get() {
         let path = if vnode == Vnode::ROOT { door } else { &door.join(vnode.0.to_string()) };
         return Ok(rustix::fs::open(path, flags, Mode::empty())?);
     }
-    open_by_handle(libc::AT_FDCWD, vnode, flags)
-}
-
-/// `mount` is any descriptor there.
-#[expect(unsafe_code)]
-pub fn open_by_handle(mount: RawFd, vnode: Vnode, flags: OFlags) -> io::Result<OwnedFd> {
     let mut handle = [12, FILEID_INO64_GEN, (vnode.0 >> 32) as u32, vnode.0 as u32, 0];
     // SAFETY: the handle is as long as it says, and a descriptor that is returned is nobody else's.
     unsafe {
-        match libc::syscall(libc::SYS_open_by_handle_at, mount, handle.as_mut_ptr(), flags.bits()) {
+        match libc::syscall(libc::SYS_open_by_handle_at, libc::AT_FDCWD, handle.as_mut_ptr(), flags.bits()) {
             -1 => Err(io::Error::last_os_error()),
             descriptor => Ok(OwnedFd::from_raw_fd(descriptor as i32)),
         }

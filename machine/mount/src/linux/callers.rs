@@ -62,8 +62,6 @@ const MAKES: &[libc::c_long] = &[
 
 pub const READS: [libc::c_long; 5] =
     [libc::SYS_read, libc::SYS_pread64, libc::SYS_readv, libc::SYS_preadv, libc::SYS_preadv2];
-const WRITES: [libc::c_long; 5] =
-    [libc::SYS_write, libc::SYS_pwrite64, libc::SYS_writev, libc::SYS_pwritev, libc::SYS_pwritev2];
 /// `read`, `readv`, `pread64`, `preadv` and `preadv2`. No rule knows the 64-bit calls that have these numbers.
 const READS_OF_32_BITS: [libc::c_long; 5] =
     if cfg!(target_arch = "x86_64") { [3, 145, 180, 333, 378] } else { [3, 145, 180, 361, 392] };
@@ -189,28 +187,6 @@ async fn call_of(host: &Host, thread: u32) -> Result<(libc::c_long, [u64; 6]), S
 /// A 32-bit program has other numbers, and its stack and its code, which are the last two `words`, are in the lowest 4 GiB.
 fn is_ambiguous(number: libc::c_long, words: &[&str]) -> bool {
     !READS_OF_32_BITS.contains(&number) && words.iter().rev().take(2).all(|it| it.len() <= "0xffffffff".len())
-}
-
-/// `None` if it is in no `open` whose flags can be seen.
-pub async fn flags_of_open(host: Host, thread: u32) -> Option<i32> {
-    match call_of(&host, thread).await.ok()? {
-        (libc::SYS_openat, arguments) => Some(arguments[2] as i32),
-        #[cfg(target_arch = "x86_64")]
-        (libc::SYS_open, arguments) => Some(arguments[1] as i32),
-        #[cfg(target_arch = "x86_64")]
-        (libc::SYS_creat, _) => Some(libc::O_TRUNC),
-        _ => None,
-    }
-}
-
-/// Whether the descriptor that a thread is reading or writing has `O_APPEND` now, if that can be seen.
-pub async fn has_o_append(host: &Host, thread: u32) -> Option<bool> {
-    let (number, [descriptor, ..]) = call_of(host, thread).await.ok()?;
-    (READS.contains(&number) || WRITES.contains(&number)).then_some(())?;
-    let about = read(thread, &format!("fdinfo/{}", descriptor as i32))?;
-    let flags =
-        about.lines().find_map(|line| i32::from_str_radix(line.strip_prefix("flags:")?.trim(), 8).ok())?;
-    Some(flags & libc::O_APPEND != 0)
 }
 
 pub async fn system_call(host: Host, thread: u32) -> SystemCall {

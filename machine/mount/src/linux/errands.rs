@@ -6,7 +6,7 @@
 //! node's threads passes their results on.
 
 use std::collections::BTreeMap;
-use std::os::fd::{AsFd, AsRawFd, BorrowedFd, IntoRawFd, OwnedFd, RawFd};
+use std::os::fd::{AsRawFd, BorrowedFd, IntoRawFd, OwnedFd, RawFd};
 use std::sync::atomic::{AtomicU32, Ordering};
 use std::sync::{Arc, Condvar, Mutex, MutexGuard, OnceLock, PoisonError, mpsc};
 use std::time::Duration;
@@ -57,13 +57,7 @@ struct State {
 }
 
 impl Errands {
-    /// The descriptor `also` keeps its number in their table.
-    pub(crate) fn start(
-        baton: Baton<()>,
-        device: BorrowedFd,
-        root: OwnedFd,
-        also: Option<BorrowedFd>,
-    ) -> io::Result<Errands> {
+    pub(super) fn start(baton: Baton<()>, device: BorrowedFd, root: OwnedFd) -> io::Result<Errands> {
         let (results, finished) = mpsc::channel::<Delivery>();
         let relay = move || finished.iter().for_each(|deliver| baton.post(|(), _| deliver()));
         thread::Builder::new().name("errand-results".into()).spawn(relay)?;
@@ -72,10 +66,7 @@ impl Errands {
         let (state, has_job, prober) = Default::default();
         let errands = Errands(Arc::new(Pool { state, has_job, results, device: device.as_raw_fd(), prober }));
         let (tell, has_left) = mpsc::channel();
-        let (kept, node) = (
-            [device.as_fd(), root.as_fd(), also.unwrap_or(root.as_fd())].map(|it| it.as_raw_fd()),
-            rustix::process::getpid(),
-        );
+        let (kept, node) = ([device.as_raw_fd(), root.as_raw_fd()], rustix::process::getpid());
         let (first, failure) = (errands.clone(), tell.clone());
         let work = move || {
             let first = first.clone();
@@ -248,7 +239,7 @@ fn run_in_own_process(mut begin: &dyn Fn()) -> io::Result<()> {
 }
 
 /// Has this process killed when the node ends, and leaves it only the descriptors that are `kept`.
-fn leave_node(kept: [RawFd; 3], node: Pid) -> io::Result<()> {
+fn leave_node(kept: [RawFd; 2], node: Pid) -> io::Result<()> {
     rustix::process::set_parent_process_death_signal(Some(Signal::KILL))?;
     if rustix::process::getppid() != Some(node) {
         kill_process(rustix::process::getpid(), Signal::KILL)?;

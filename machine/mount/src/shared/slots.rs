@@ -249,10 +249,7 @@ impl Slot {
 
     /// Whether the keeper has answered it. It must still be carried out.
     pub fn is_answered(&self) -> bool {
-        let [unique, nodeid] = [offset_of!(InHeader, unique), offset_of!(InHeader, nodeid)]
-            .map(|at| self.head[at / 8].load(SeqCst));
-        self.answered.load(SeqCst)
-            == InHeader { unique, nodeid, ..InHeader::default() }.of_either_mount().unique
+        self.answered.load(SeqCst) == self.head[offset_of!(InHeader, unique) / 8].load(SeqCst)
     }
 
     pub fn set_answered(&self, unique: u64) {

@@ -1,6 +1,6 @@
 //! A descriptor of `/dev/fuse`: requests come out of it, and replies go in.
 
-use std::os::fd::{AsFd, AsRawFd, BorrowedFd, OwnedFd};
+use std::os::fd::{AsRawFd, OwnedFd};
 use std::sync::Arc;
 use std::sync::atomic::AtomicU64;
 use std::sync::atomic::Ordering::SeqCst;
@@ -11,8 +11,8 @@ use rustix::io::{Errno, Result};
 use zerocopy::{IntoBytes, transmute};
 
 use super::Reply;
-use super::abi::{INTERRUPT_BIT, OutHeader, op};
-use super::request::{REQUEST_BYTES_MAX, TWINS_BIT};
+use super::abi::{INTERRUPT_BIT, OutHeader};
+use super::request::REQUEST_BYTES_MAX;
 
 /// A little under the kernel's limit on the parts of one write.
 const PIECES_MAX: usize = 1000;
@@ -29,7 +29,7 @@ impl ReplyHeader {
     pub fn set(&self, unique: u64, reply: &Result<Reply>) {
         let error = reply.as_ref().err().map_or(0, |errno| -errno.raw_os_error());
         let len = (size_of::<OutHeader>() + reply.as_ref().map_or(0, Reply::len)) as u32;
-        let words: [u64; 2] = transmute!(OutHeader { len, error, unique: unique & !TWINS_BIT });
+        let words: [u64; 2] = transmute!(OutHeader { len, error, unique });
         iter::zip(&self.0, words).for_each(|(place, word)| place.store(word, SeqCst));
     }
 
@@ -42,55 +42,23 @@ impl ReplyHeader {
     }
 }
 
-/// Reading it never blocks. The second is that of the [hidden mount](crate::twins), and the two are used as one.
+/// Reading it never blocks.
 #[derive(Clone)]
-pub(crate) struct Device(pub Arc<OwnedFd>, pub Option<Arc<OwnedFd>>);
+pub(crate) struct Device(pub Arc<OwnedFd>);
 
 impl Device {
-    pub fn new(device: OwnedFd) -> Device {
-        Device(Arc::new(device), None)
-    }
-
-    /// What to poll for requests.
-    pub fn sources(&self) -> impl Iterator<Item = BorrowedFd<'_>> {
-        iter::once(&self.0).chain(&self.1).map(|it| it.as_fd())
-    }
-
-    fn source_of(&self, unique: u64) -> &OwnedFd {
-        self.1.as_ref().filter(|_| unique & TWINS_BIT != 0).unwrap_or(&self.0)
-    }
-
-    /// The hidden mount is looked at last and read first, so that its requests are never overtaken by later ones.
-    fn next_source(&self) -> Option<&OwnedFd> {
-        let Some(hidden) = &self.1 else { return Some(&self.0) };
-        let mut events = [&self.0, hidden].map(|it| PollFd::new(it, PollFlags::IN));
-        poll(&mut events, Some(&Default::default())).ok()?;
-        iter::zip([&*self.0, hidden], events)
-            .rfind(|(_, it)| !it.revents().is_empty())
-            .map(|(source, _)| source)
-    }
-
     /// Returns whether there was a request. It replaces what `buffer` had, and its start is in `head` too from the moment
     /// that it has left the kernel's queue. Fails with `NODEV` once the connection has ended.
     #[expect(unsafe_code)]
     pub fn receive(&self, head: &Head, buffer: &mut Vec<u8>) -> Result<bool> {
-        let Some(source) = self.next_source() else { return Ok(false) };
         buffer.clear();
         buffer.reserve_exact(REQUEST_BYTES_MAX);
         let rest = &mut buffer.spare_capacity_mut()[size_of::<Head>()..];
         let parts = [part(head), libc::iovec { iov_base: rest.as_mut_ptr().cast(), iov_len: rest.len() }];
         // SAFETY: both parts may be written to, and outlive the call.
-        match usize::try_from(unsafe { libc::readv(source.as_raw_fd(), parts.as_ptr(), 2) })
+        match usize::try_from(unsafe { libc::readv(self.0.as_raw_fd(), parts.as_ptr(), 2) })
             .map_err(|_| last_errno())
         {
-            // Nothing in it says which mount it is from. A caller that is being killed is noticed without it.
-            Ok(_)
-                if !ptr::eq(source, &*self.0)
-                    && head[0].load(SeqCst).as_bytes()[4..] == *op::INTERRUPT.as_bytes() =>
-            {
-                head[0].store(0, SeqCst);
-                Ok(false)
-            }
             Ok(len) => {
                 buffer.extend_from_slice(head.each_ref().map(|word| word.load(SeqCst)).as_bytes());
                 // SAFETY: the kernel has written whatever follows the head.
@@ -104,7 +72,7 @@ impl Device {
 
     /// Returns false if the header has been spoilt.
     #[expect(unsafe_code)]
-    pub fn send(&self, unique: u64, header: &ReplyHeader, reply: &Result<Reply>) -> bool {
+    pub fn send(&self, header: &ReplyHeader, reply: &Result<Reply>) -> bool {
         let (mut parts, joined) = (vec![part(header)], std::cell::OnceCell::new());
         if let Ok(Reply { records, data }) = reply {
             let pieces = if data.pieces().len() > PIECES_MAX {
@@ -115,7 +83,7 @@ impl Device {
             parts.extend(iter::once(part(&records[..])).chain(pieces.iter().map(|piece| part(&piece[..]))));
         }
         // SAFETY: the kernel only reads the parts, which outlive the call.
-        if unsafe { libc::writev(self.source_of(unique).as_raw_fd(), parts.as_ptr(), parts.len() as _) } < 0 {
+        if unsafe { libc::writev(self.0.as_raw_fd(), parts.as_ptr(), parts.len() as _) } < 0 {
             match last_errno() {
                 Errno::INVAL if header.is_spoilt() => return false,
                 // The request, or the whole mount, is gone.
@@ -129,22 +97,18 @@ impl Device {
     pub fn reply(&self, unique: u64, reply: Result<Reply>) {
         let header = ReplyHeader::default();
         header.set(unique, &reply);
-        self.send(unique, &header, &reply);
+        self.send(&header, &reply);
     }
 
     pub fn has_ended(&self) -> bool {
-        self.sources()
-            .any(|it| poll(&mut [PollFd::new(&it, PollFlags::ERR)], Some(&Default::default())) == Ok(1))
+        poll(&mut [PollFd::new(&self.0, PollFlags::ERR)], Some(&Default::default())) == Ok(1)
     }
 
     /// Whether a request that has been read is still unanswered. An empty answer to its interruption changes nothing.
     pub fn is_pending(&self, unique: u64) -> bool {
-        let answer = OutHeader {
-            len: size_of::<OutHeader>() as u32,
-            error: 0,
-            unique: unique & !TWINS_BIT | INTERRUPT_BIT,
-        };
-        rustix::io::write(self.source_of(unique), answer.as_bytes()).is_ok()
+        let answer =
+            OutHeader { len: size_of::<OutHeader>() as u32, error: 0, unique: unique | INTERRUPT_BIT };
+        rustix::io::write(&self.0, answer.as_bytes()).is_ok()
     }
 }
 

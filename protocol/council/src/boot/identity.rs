@@ -49,7 +49,7 @@ impl Identity {
         let disk = host.machine().disk();
         let found = host.blocking(Lane::Upkeep, move || Identity::read_from(&*disk)).await?;
         let Some((identity, format)) = found else { return Ok(None) };
-        if ![Level::OLDEST_SPOKEN, Level::NEWEST].map(DiskFormat::of).contains(&format) {
+        if format.level() < Level::OLDEST_SPOKEN {
             identity.write(host).await?;
         }
         Ok(Some(identity))
@@ -64,16 +64,14 @@ impl Identity {
         self.write_at(host, Level::OLDEST_SPOKEN).await
     }
 
-    /// For a cluster that has reached `level`. Until that is the newest, the release before this one can still read all that
-    /// the directory holds, and so may have it back. The format never falls.
+    /// For a cluster that has reached `level`. That level's release can still read all that the directory holds, and so may
+    /// have it back. The format never falls.
     pub async fn write_at(&self, host: &Host, level: Level) -> io::Result<()> {
         let (disk, mut raw) = (host.machine().disk(), self.raw());
         let write = move || {
-            let is_older = |found: Option<RawIdentity>| {
-                found.is_none_or(|it| it.format != DiskFormat::of(Level::NEWEST))
-            };
-            if level < Level::NEWEST && RawIdentity::read(&*disk).is_ok_and(is_older) {
-                raw.format = DiskFormat::of(Level::OLDEST_SPOKEN);
+            if let Ok(found) = RawIdentity::read(&*disk) {
+                let reached = found.map_or(level, |it| it.format.level().max(level));
+                raw.format = DiskFormat::of(reached.min(Level::NEWEST));
             }
             raw.write(&*disk)
         };

@@ -8,7 +8,7 @@ use larkfs_base::{Ino, Level};
 use larkfs_meta::{Entry, Kind, Name};
 
 use super::Changes;
-use crate::files::{Activity, OpenFile};
+use crate::files::OpenFile;
 use crate::{Error, Result};
 
 impl Changes {
@@ -52,10 +52,6 @@ impl Changes {
 
     async fn save_own_writes(&self, ino: Ino) -> Result<()> {
         let Some(file) = self.files.file(ino) else { return Ok(()) };
-        // Otherwise the commit could not clear the mark.
-        if file.tenure.is(Activity::WritingUnseen) {
-            self.session.kernel().end_unseen_writes(ino).await;
-        }
         file.end_write();
         self.writer.drop_written_pages(&file).await;
         self.session.collect_stores(ino).await;

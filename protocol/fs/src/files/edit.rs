@@ -40,12 +40,6 @@ impl From<Bytes> for Pieces {
     }
 }
 
-impl From<Rope> for Pieces {
-    fn from(rope: Rope) -> Pieces {
-        Pieces { len: rope.len() as u64, pieces: rope.pieces().to_vec() }
-    }
-}
-
 impl Pieces {
     fn append(&mut self, more: impl IntoIterator<Item = Bytes>) {
         for piece in more.into_iter().filter(|piece| !piece.is_empty()) {

@@ -98,6 +98,6 @@ impl Stores {
     }
 }
 
-pub(crate) fn hull(one: Range<u64>, other: Range<u64>) -> Range<u64> {
+fn hull(one: Range<u64>, other: Range<u64>) -> Range<u64> {
     one.start.min(other.start)..one.end.max(other.end)
 }

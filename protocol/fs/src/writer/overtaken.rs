@@ -66,18 +66,14 @@ impl Writer {
 
     /// Takes the next step towards committing them. Reads of the file wait for that, so it waits for no room.
     pub(super) async fn save_overtaken(&self, file: &Rc<File>) {
-        if file.buffer.borrow().batches.iter().any(|batch| batch.is_contested) {
-            return self.leave_out_others_saves(file).await;
-        }
         self.seal(file);
-        let may_commit = file.buffer.borrow().can_commit_to_cut();
         let (stuck, first) = {
             let buffer = file.buffer.borrow();
             (buffer.stuck(), buffer.batches.front().map(|it| (it.is_ready(), it.is_saving())))
         };
         match (stuck, first) {
             (Some(error), _) => self.give_up_stranded(file, error),
-            (_, Some((true, _))) if may_commit => self.commit(file).await,
+            (_, Some((true, _))) => self.commit(file).await,
             (_, Some((false, false))) => self.merge_first(file).await,
             _ => file.changed.notified().await,
         }

@@ -39,7 +39,7 @@ impl Vfs {
         }
     }
 
-    pub(crate) async fn may_lack_descriptor(
+    pub(super) async fn may_lack_descriptor(
         &self,
         origin: Origin,
         pages: &FilePages,

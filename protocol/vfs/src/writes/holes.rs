@@ -13,7 +13,6 @@ use std::rc::Rc;
 use std::time::Duration;
 
 use futures::FutureExt;
-use futures::future::OptionFuture;
 use futures::future::{Either, Shared, join_all, select};
 use larkfs_base::Rope;
 use larkfs_fs::{Allocate, Attr, PinnedPages, WriteMode};
@@ -52,7 +51,7 @@ pub(crate) struct Hole {
     replaced: PinnedPages,
     grows: bool,
     is_answered: Cell<bool>,
-    /// It is no longer hidden. Unless the file has a twin, the token has gone since, and another machine may have written into it.
+    /// The token has gone since it was made, so another machine may have written into it.
     is_overtaken: Cell<bool>,
     round: RefCell<Option<Shared<Finished>>>,
 }
@@ -119,16 +118,6 @@ impl Vfs {
         let (pages, caller) = (self.pages.of(vnode).ok_or(Error::Unusable)?, self.kernel.caller(origin));
         let revoke = revocation(!keeps_set_ids(&caller));
         self.note_locked(vnode);
-        // The caller writes back and clears only the visible inode's pages, so the twin's are dropped before and after.
-        let twins_hole = (mode.zero && self.twins.has(vnode)).then(|| range.clone());
-        if self.twins.has(vnode) {
-            let _idle = pages.writing.pauses.idle();
-            match mode.zero {
-                true => self.retire_twin(vnode).await,
-                false => self.rest_twin(vnode).await,
-            }
-            OptionFuture::from(twins_hole.clone().map(|it| self.sweep_with_stores(&pages, it))).await;
-        }
         let _held = pages.writing.strays.hold_safely();
         self.client.note_author(fh.handle(), origin.thread).await;
         let (_changing, handle) = (pages.begin_change(), self.handle_for_change(&pages, fh).await?);
@@ -154,19 +143,11 @@ impl Vfs {
         }
         // Its caller must find no page that has another machine's bytes.
         let _no_fill_begins = is_overtaken().then(|| pages.sweep(0..0));
-        if twins_hole.is_some() {
-            // Nobody would clear a page that hid the hole.
-            failed.iter().for_each(|hole| hole.is_overtaken.set(true));
-        }
         if is_overtaken() {
             self.sweep_with_stores(&pages, range.clone()).await;
         }
-        twins_hole.inspect(|_| pages.writing.clearing.end());
         pages.writing.strays.until_size_has_risen().await;
-        let least_size = if how.grow { range.end } else { 0 };
-        self.lengthen_twin(vnode, least_size).await;
-        self.raise_twin(vnode, least_size).await;
-        self.note_growth(vnode, least_size);
+        self.note_growth(vnode, if how.grow { range.end } else { 0 });
         if let Some(hole) = ScopeGuard::into_inner(failed) {
             hole.is_answered.set(true);
             pages.note_unseen_change(&hole.bytes);
@@ -225,7 +206,6 @@ impl Vfs {
             if stores.has_mapper() {
                 self.detach(pages.sweep(old_end..u64::MAX)).await;
             }
-            self.lengthen_twin(vnode, attr.size).await;
             self.raise_in_safe_hands(pages, attr.size).await
         });
         while self.host.timeout(STUCK_AFTER, &mut raised).await.is_err() && !self.may_await_truncation(pages)
