@@ -110,6 +110,7 @@ Read these first. The rest of this page indexes the other entries.
 - [waiting-writes.md](waiting-writes.md): Writes beyond their user's share of memory wait on a local disk. The node is a third as large, and refuses none.
 - [databases-and-lost-locks.md](databases-and-lost-locks.md): A lock that was lost on one file hung LMDB on another. A database's shared memory now relies on its own lock alone.
 - [pins.md](pins.md): A dead segment is kept while a node still compares its dirty pages with it.
+- [collecting-write-backs.md](collecting-write-backs.md): Before Linux 6.16, a direct read into no buffer tells whether a write-back is still in the kernel's queue.
 - [dirty-pages.md](dirty-pages.md): A write-back is answered only once it is durable, and the pages that cannot be dropped meanwhile are hidden.
 - [client-writes.md](client-writes.md): Buffered writes are a list of edits, which keeps their order.
 - [token-table.md](token-table.md): A grant takes one bit, and changes of owner go only to the nodes that have seen the file, so neither cost grows much with the cluster.

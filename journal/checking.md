@@ -1884,6 +1884,8 @@ A model that wrote none of these changes read each. None is looser.
 | `upgrades.rs` | It opens the disks of level 8, with a restore under way. | Stricter. |
 | `the_doctor_needs_no_options` in `packaging/test` | The finding about a virtual machine must be a note, and the rest `ok` as before. | As strict. Any warning still fails it. |
 | The rest of `packaging/test` | Machines run with and without twins, and go back to the former package across a reboot too. | Stricter. |
+| The model of Linux in `lab/kernel` | Before 6.16 a write-back is a copy, which `close`, `fsync`, `fallocate` and direct I/O hold back. No write-back dies with the errand that has caused it. | To be checked. |
+| `no_mix_of_calls_makes_a_circle` | An old kernel's `O_RDWR` descriptor no longer excuses a long wait. | To be checked. It is meant to be stricter. |
 | `scripts/on-kernel` | An idle guest's clock follows the host's, where it leapt to its next timer. | As strict. No scenario or limit has changed. |
 
 ## The emulated clock raced while the guest waited for a file

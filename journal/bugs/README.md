@@ -231,6 +231,9 @@ The *first audit of the code* is the [hostile reading of `d214d2e`](../open-bugs
 - [N300](N300-a-32-bit-read-did-not-wait.md): A 32-bit program's `read` was taken for an `lseek`.
 - [N430](N430-a-store-was-not-saved.md): A store was missing straight after its `msync` or `fsync`.
 - [N431](N431-a-retirement-outlasted-its-vnode.md): After a crash, stores were dropped and `msync` succeeded.
+- [N605](N605-a-crash-amid-a-truncation-undid-a-store.md): A crash amid a truncation undid another machine's store.
+- [N675, N680, N681](N675-N680-N681-late-write-backs.md): Write-backs came after the node had stopped waiting for them.
+- [N676](N676-a-write-back-undid-a-hole.md): A write-back brought a hole's old bytes back.
 - [N391](N391-a-new-keeper-refuses-held-copies.md): A new keeper refuses the copies that the old one held.
 - [N441](N441-stores-without-room-are-dropped.md): Stores that find no room are dropped once another machine has changed their file.
 - [N482](N482-direct-read-of-a-growing-file.md): A read with `O_DIRECT` showed two versions of a growing file.

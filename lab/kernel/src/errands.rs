@@ -7,7 +7,7 @@ use std::time::Duration;
 
 use futures::FutureExt;
 use futures::channel::oneshot;
-use larkfs_base::{Ino, Instant};
+use larkfs_base::{Bytes, Ino, Instant};
 use larkfs_fs::{Attr, Caller, Capability, Lineage, Name};
 use larkfs_vfs::{
     Abilities, AttrChange, ErrandId, Fh, Finished, Kernel, KernelCopy, Lookup, OpenReply, Origin,
@@ -20,7 +20,7 @@ use crate::linux::{Linux, Thread};
 use crate::names::Trust;
 use crate::pages::PAGE_BYTES;
 use crate::programs::rename;
-use crate::stops::REFRESHERS;
+use crate::stops::{REFRESHERS, TOUCHERS};
 
 const WAKING_TIME: Duration = Duration::from_micros(20);
 
@@ -150,10 +150,11 @@ impl Kernel for Linux {
         })
     }
 
-    fn load_page(&self, vnode: Vnode, offset: u64) -> Finished {
+    fn load_page(&self, vnode: Vnode, offset: u64) -> Finished<Option<Bytes>> {
         self.run_on_open(vnode, async move |thread, inode| {
             let reply = OpenReply { fh: Fh::OF_ERRANDS, direct_io: false, keep_cache: true, no_flush: true };
-            _ = File::new(thread, inode.clone(), Default::default(), reply).send(offset, 1).await
+            let file = File::new(thread, inode.clone(), Default::default(), reply);
+            file.send(offset, PAGE_BYTES as usize).await.ok().map(Bytes::from)
         })
     }
 
@@ -197,6 +198,7 @@ impl Kernel for Linux {
 
     fn touch(&self, errand: ErrandId, vnode: Vnode) -> Finished {
         self.run_on(errand, vnode, async |thread, inode| {
+            thread.linux.stops.take_step(TOUCHERS).await;
             _ = thread.set_attr(&inode, AttrChange::default()).await
         })
     }
@@ -230,15 +232,24 @@ impl Kernel for Linux {
     }
 
     fn fsync(&self, vnode: Vnode) -> Finished {
-        self.run_on_open(vnode, async |thread, inode| _ = thread.fsync(inode, Fh::OF_ERRANDS).await)
+        let synced =
+            self.run_on_open(vnode, async |thread, inode| _ = thread.fsync(inode, Fh::OF_ERRANDS).await);
+        if self.emptied_for.get() == Some(self.deaths.get()) { ready(()).boxed_local() } else { synced }
     }
 
     fn write_pages(&self, vnode: Vnode, waits: bool) -> Finished<bool> {
         self.run_on_open(vnode, async move |thread, inode| {
             let written = thread.begin_write_back(inode, 0..u64::MAX).await;
-            if waits && thread.linux.settings.is_recent {
+            if waits {
                 written.await;
             }
+            true
+        })
+    }
+
+    fn await_copies(&self, vnode: Vnode) -> Finished<bool> {
+        self.run_on_open(vnode, async |thread, inode| {
+            thread.await_copies_in(inode, &(0..inode.size())).await;
             true
         })
     }

@@ -173,6 +173,7 @@ impl File {
         if thread.linux.settings.is_recent {
             thread.write_back(inode, offset..offset + len as u64).await;
         }
+        thread.await_copies_in(inode, &(offset..offset + len as u64)).await;
         loop {
             let (at, asked) = (offset + bytes.len() as u64, REQUEST_BYTES_MAX.min(len - bytes.len()));
             let read = thread.inquire(async |vfs, origin| {
@@ -207,9 +208,17 @@ impl File {
             }
             let page = thread.page(&self.opened, index, index + 1).await.map_err(|_| BusError)?;
             if inode.pages.has(index, &page)
-                && Rc::ptr_eq(&inode.pages.lock(index).await.0, &page)
+                && let locked = inode.pages.lock(index).await
+                && Rc::ptr_eq(&locked.0, &page)
                 && !is_past_end()
             {
+                if to_store {
+                    inode.pages.copies_answered(index..index + 1).await;
+                    // The keeper's sweep waits for no lock.
+                    if !inode.pages.has(index, &page) {
+                        continue;
+                    }
+                }
                 page.is_mapped.set(true);
                 page.is_dirty.update(|is_dirty| is_dirty || to_store);
             }
@@ -235,6 +244,12 @@ impl File {
             self.map(&thread, index, true).await?.put(part.start, piece);
         }
         Ok(())
+    }
+
+    /// `munmap`. A later load or store maps the file again.
+    pub async fn unmap(&self) {
+        let (thread, inode, _) = self.begin();
+        thread.write_back(inode, WHOLE_FILE).await
     }
 
     /// `offset` is ignored if the file was opened to append.
@@ -279,6 +294,8 @@ impl File {
         } else if thread.linux.settings.is_recent {
             thread.write_back(inode, at..end).await;
             thread.drop_pages(inode, at..end).await;
+        } else if inode.pages.has_copy(&(at..end)) {
+            thread.await_copies(inode).await;
         }
         let resizing = inode.resize_if(!flags.direct && end > inode.size());
         let mut written = Ok(());
@@ -335,6 +352,7 @@ impl File {
         }
         tracing::debug!(vnode = ?inode.vnode, at, len, "a write is in the pages");
         *data = data.slice(len..);
+        inode.pages.copies_answered(at / PAGE_BYTES..at / PAGE_BYTES + pages.len() as u64).await;
         // The request takes its bytes from the pages only when the node reads it.
         let piece = || {
             InMemory(Vec::from_iter(pages.iter().map(|(it, part)| it.bytes(part.clone()))).concat().into())
@@ -352,6 +370,7 @@ impl File {
         let _locked = inode.lock.exclusive().await;
         if mode.zero {
             thread.write_back(inode, bytes.clone()).await;
+            thread.await_copies(inode).await;
         }
         let _resizing = inode.resize_if(!mode.keep_size);
         thread
@@ -429,7 +448,9 @@ impl File {
         self.is_closed = true;
         let (thread, inode, fh) = self.begin();
         thread.write_back(inode, WHOLE_FILE).await;
-        drop(inode.lock.exclusive().await);
+        let locked = inode.lock.exclusive().await;
+        thread.await_copies(inode).await;
+        drop(locked);
         inode.pages.error.take().map_or(Ok(()), Err)?;
         thread.ask(async |vfs, origin| vfs.flush(origin, inode.vnode, fh, fh.0).await).await
     }

@@ -23,7 +23,7 @@ const STEPS_PER_STALL: u32 = 16;
 pub struct Settings {
     pub seed: u64,
     /// Linux 6.16 instead of 5.14. A handle with direct I/O can then be mapped, and first deals with the pages. The target
-    /// of a `rename` is always looked up, and `sync_file_range` waits for answers.
+    /// of a `rename` is always looked up, and no page is copied for its write-back.
     pub is_recent: bool,
     /// The longest that a preempted thread waits for a core. Most wait for far less.
     pub stall_max: Duration,
@@ -64,6 +64,8 @@ pub struct Linux {
     pub(crate) lacks_privilege: Cell<bool>,
     pub(crate) ended_errands: RefCell<BTreeSet<u32>>,
     pub(crate) drop_delay: Cell<Duration>,
+    /// The count of `deaths` when a node has last been told so.
+    pub(crate) emptied_for: Cell<Option<u64>>,
     node: Cell<NodeState>,
     /// How many of the node's processes have died.
     pub(crate) deaths: Cell<u64>,
@@ -111,6 +113,7 @@ impl Linux {
             lacks_privilege: Cell::new(false),
             ended_errands: RefCell::default(),
             drop_delay: Cell::default(),
+            emptied_for: Cell::default(),
             node: Cell::new(NodeState::Dead),
             deaths: Cell::new(0),
             node_changed: Signal::default(),
@@ -159,6 +162,13 @@ impl Linux {
     /// As a clean stop does.
     pub fn suspend_node(&self) {
         self.vfs.borrow().upgrade().expect("its node is running").set_suspended(true)
+    }
+
+    /// The last step of a clean stop. From then on the node does not wait for its own `fsync`.
+    pub fn empty_for_stop(&self) {
+        self.suspend_node();
+        self.lapse_if_due();
+        self.emptied_for.set(Some(self.deaths.get()));
     }
 
     pub fn wake_node(&self) {

@@ -2,15 +2,20 @@
 //!
 //! A page is locked while it is filled or written through, and dropping it waits for that. A thread that has taken a page
 //! keeps it even if it is dropped.
+//!
+//! Before Linux 6.16 a write-back is a **copy**. Its page can be cleared or dropped while that is still in the queue, but is
+//! not stored to, written or filled until it has been answered.
 
 use std::cell::{Cell, RefCell};
 use std::collections::BTreeMap;
 use std::ops::Range;
 use std::rc::{Rc, Weak};
 
+use futures::FutureExt;
+use futures::future::maybe_done;
 use larkfs_base::Bytes;
 use larkfs_host::{Permit, Signal};
-use larkfs_vfs::{Error, Fh, Keeper, Kernel, Origin, ReadInto, Result, Vfs};
+use larkfs_vfs::{Error, Fh, Keeper, Kernel, Origin, ReadInto, Result, SystemCall, Vfs};
 
 use crate::files::Opened;
 use crate::inodes::{Inode, RwLock};
@@ -78,6 +83,9 @@ pub(crate) struct PageCache {
     pages: RefCell<BTreeMap<u64, Rc<Page>>>,
     /// Each write-back shares it.
     writing_back: RwLock,
+    /// The index of each unanswered copy.
+    copies: RefCell<Vec<u64>>,
+    copy_answered: Signal,
     /// The handles with a shared mapping that may be stored to.
     pub mappers: RefCell<Vec<Weak<Opened>>>,
     /// Of a write-back, until it is reported.
@@ -131,6 +139,14 @@ impl PageCache {
         });
     }
 
+    pub fn has_copy(&self, bytes: &Range<u64>) -> bool {
+        self.copies.borrow().iter().any(|it| indices(bytes).contains(it))
+    }
+
+    pub async fn copies_answered(&self, indices: Range<u64>) {
+        self.copy_answered.wait_until(|| !self.copies.borrow().iter().any(|it| indices.contains(it))).await
+    }
+
     /// Waits for the write-backs that are under way. No more are sent until the result is dropped.
     pub async fn stop_write_back(&self) -> Permit {
         self.writing_back.exclusive().await
@@ -173,6 +189,7 @@ impl Thread {
     /// A read ahead names the thread that has begun it.
     async fn fill(&self, origin: Origin, file: &Opened, first: u64, pages: Vec<Locked>) -> Result<()> {
         let (inode, offset, len) = (&file.inode, first * PAGE_BYTES, pages.len() * ZEROES.len());
+        inode.pages.copies_answered(first..first + pages.len() as u64).await;
         let asked_at = self.linux.attr_version.get();
         // The mount fills them again if there has been a lapse meanwhile.
         let read = self.inquire(async |vfs, _| {
@@ -216,8 +233,11 @@ impl Thread {
         let mut rest = indices(&bytes);
         inode.pages.pages.borrow().range(rest.clone()).for_each(|(_, page)| page.is_mapped.set(false));
         while let Some((index, locked)) = inode.pages.lock_next(&mut rest).await {
-            self.write_page(inode, index, &locked.0);
-            locked.0.written().await;
+            if locked.0.is_dirty.get() {
+                self.write_page(inode, index, &locked.0);
+                locked.0.written().await;
+                inode.pages.copies_answered(index..index + 1).await;
+            }
             tracing::debug!(vnode = ?inode.vnode, offset = index * PAGE_BYTES, "a page is dropped");
             inode.pages.pages.borrow_mut().remove(&index);
         }
@@ -257,14 +277,31 @@ impl Thread {
         }
     }
 
-    /// Writes back the dirty pages, and waits for that.
+    /// Writes back the dirty pages, and waits for that, though not for copies.
     pub async fn write_back(&self, inode: &Rc<Inode>, bytes: Range<u64>) {
         self.begin_write_back(inode, bytes).await.await
+    }
+
+    /// `fuse_sync_writes`, under the inode's lock. New copies stay in the queue until this thread has run again.
+    pub async fn await_copies(&self, inode: &Inode) {
+        if !self.linux.settings.is_recent {
+            let _held_back = inode.pages.stop_write_back().await;
+            self.may_be_preempted().await;
+        }
+    }
+
+    /// How a direct read begins.
+    pub async fn await_copies_in(&self, inode: &Inode, bytes: &Range<u64>) {
+        if inode.pages.has_copy(bytes) {
+            let _locked = inode.lock.exclusive().await;
+            self.await_copies(inode).await;
+        }
     }
 
     pub async fn fsync(&self, inode: &Rc<Inode>, fh: Fh) -> Result<()> {
         let _locked = inode.lock.exclusive().await;
         self.write_back(inode, 0..u64::MAX).await;
+        self.await_copies(inode).await;
         inode.pages.error.take().map_or(Ok(()), Err)?;
         self.ask(async |vfs, origin| vfs.fsync(origin, inode.vnode, fh).await).await
     }
@@ -303,11 +340,25 @@ impl Thread {
         }
         let file =
             inode.pages.mappers.borrow().iter().find_map(Weak::upgrade).expect("a dirty page is mapped");
+        let (is_copy, offset) = (!self.linux.settings.is_recent, index * PAGE_BYTES);
+        let page = if is_copy {
+            Rc::new(Page { bytes: page.bytes.clone(), ..Page::default() })
+        } else {
+            page.clone()
+        };
         page.is_being_written.set(true);
-        let (page, offset) = (page.clone(), index * PAGE_BYTES);
-        self.in_background(async move |thread| {
+        let queue = inode.clone();
+        let mut under_way = Box::pin(maybe_done(async move { queue.pages.writing_back.shared().await }));
+        if is_copy {
+            inode.pages.copies.borrow_mut().push(index);
+            // It has its place in the queue from this instant.
+            under_way.as_mut().now_or_never();
+        }
+        // It belongs to no errand, and so outlasts a node that has caused it.
+        let thread = self.linux.thread(self.origin.uid, SystemCall::Other, None);
+        self.linux.host.spawn(async move {
             let (inode, fh) = (&file.inode, file.reply.fh);
-            let _under_way = inode.pages.writing_back.shared().await;
+            under_way.as_mut().await;
             let data = page.bytes(0..inode.size().saturating_sub(offset).min(PAGE_BYTES));
             if !data.is_empty() {
                 let lose = async |vfs: &Vfs, _| {
@@ -322,6 +373,8 @@ impl Thread {
             }
             page.is_being_written.set(false);
             page.changed.notify();
+            inode.pages.copies.borrow_mut().extract_if(.., |it| *it == index).next();
+            inode.pages.copy_answered.notify();
         });
     }
 }

@@ -13,7 +13,7 @@ use crate::files::{File, truncation};
 use crate::inodes::Inode;
 use crate::linux::{Linux, Thread};
 use crate::names::{Dentry, SEARCH, Trust};
-use crate::stops::{BORROWERS, NEXT_RESIZER, REFRESHERS, Stop};
+use crate::stops::{BORROWERS, NEXT_RESIZER, REFRESHERS, Stop, TOUCHERS};
 
 const READ: u16 = 0o4;
 const WRITE: u16 = 0o2;
@@ -39,6 +39,11 @@ impl Linux {
     /// Stops each errand that is to refresh attributes, before it asks for them.
     pub fn stop_refreshers(&self) -> Stop {
         self.stops.add(REFRESHERS, 0)
+    }
+
+    /// Stops each errand that is to pass an inode's lock, before it gets in line.
+    pub fn stop_touchers(&self) -> Stop {
+        self.stops.add(TOUCHERS, 0)
     }
 
     /// Keeps the next errand that takes another size in from its core, just before it clears the pages.

@@ -12,6 +12,8 @@ pub(crate) const BORROWERS: u32 = u32::MAX;
 pub(crate) const REFRESHERS: u32 = u32::MAX - 1;
 /// And this for that of the next errand that takes another size in, before it clears any page.
 pub(crate) const NEXT_RESIZER: u32 = u32::MAX - 2;
+/// And this for that of every errand that is to pass the inode's lock.
+pub(crate) const TOUCHERS: u32 = u32::MAX - 3;
 
 #[derive(Default)]
 pub(crate) struct Stops {

@@ -57,9 +57,14 @@ pub fn run_on_three_nodes(file: &str) {
 
 /// Runs the calling test again on one of Debian's kernels, where it runs the `chosen` scenarios of `handovers.py`.
 pub fn hand_over_on(kernel: &str, chosen: &str) {
+    run_on_kernel(kernel, "handovers", chosen)
+}
+
+/// The same for any `file`.
+pub fn run_on_kernel(kernel: &str, file: &str, chosen: &str) {
     const IN_GUEST: &str = "LARKFS_IN_GUEST";
     if env::var_os(IN_GUEST).is_some() {
-        return run_on_three_nodes("handovers");
+        return run_on_three_nodes(file);
     }
     let root = Path::new(env!("CARGO_MANIFEST_DIR")).join("../..");
     if !root.join(format!("target/tools/linux-{kernel}")).exists() {

@@ -3,7 +3,8 @@
 use std::time::Duration;
 
 use larkfs_posix::{
-    hand_over_on, run, run_long, run_through_failovers, run_unprivileged, run_with_links, run_within,
+    hand_over_on, run, run_long, run_on_kernel, run_through_failovers, run_unprivileged, run_with_links,
+    run_within,
 };
 
 #[test]
@@ -45,6 +46,18 @@ fn stores_to_mappings_are_saved_like_writes() {
 #[ignore = "takes minutes, under an emulator that can crash its guest"]
 fn and_are_there_for_the_next_machine_on_linux_6_12() {
     hand_over_on("6.12", "fills_a_mapping,mapped_scene");
+}
+
+#[test]
+#[ignore = "takes minutes, under an emulator"]
+fn late_write_backs_lose_nothing_on_linux_6_1() {
+    run_on_kernel("6.1", "write_backs", "");
+}
+
+#[test]
+#[ignore = "takes minutes, under an emulator that can crash its guest"]
+fn nor_do_they_on_linux_6_12() {
+    run_on_kernel("6.12", "write_backs", "");
 }
 
 #[test]

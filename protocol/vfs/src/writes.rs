@@ -8,6 +8,7 @@
 //! |---|---|
 //! | `appends` | Which writes are appends. |
 //! | `closes` | Which writes no `close` may follow. |
+//! | `collections` | Waiting until the client has every write-back that the kernel has begun. |
 //! | `contests` | Taking turns with another machine at a file's end. |
 //! | `cuts` | Keeping cached writes from the page that a lower size clears. |
 //! | `followers` | Taking a file's last page from its readers before a direct write does. |
@@ -23,6 +24,7 @@
 
 mod appends;
 mod closes;
+mod collections;
 mod contests;
 mod copies;
 mod cuts;

@@ -27,4 +27,5 @@ mod strays;
 mod stress;
 mod synchronous;
 mod turns;
+mod write_backs;
 mod writes;

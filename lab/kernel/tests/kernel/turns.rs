@@ -7,7 +7,7 @@ use std::time::Duration;
 
 use fastrand::Rng;
 use larkfs_kernel::{File, Program};
-use larkfs_vfs::{AccessMode, AllocateMode, AttrChange, Kernel, OpenFlags, Result, Time};
+use larkfs_vfs::{AccessMode, AllocateMode, AttrChange, OpenFlags, Result, Time};
 use larkfs_world::World;
 
 use crate::cluster::{ARTIST, Workstation, cluster, flags, for_each_seed_with, mode};
@@ -245,12 +245,9 @@ fn machines_append_from_mappings_of_each_others_logs() {
 }
 
 /// Linux writes no page back during a truncation, so one beside dirty pages cannot wait its turn (W10).
-fn may_overtake(stations: &[Workstation], plan: &[(usize, &str, Role)]) -> bool {
+fn may_overtake(plan: &[(usize, &str, Role)]) -> bool {
     plan.iter().any(|&(machine, path, role)| {
-        let may_be_dirty = || {
-            stations[machine].linux.abilities().copies_write_backs || plan.contains(&(machine, path, Paint))
-        };
-        role == Edit || role == Update && may_be_dirty()
+        role == Edit || role == Update && plan.contains(&(machine, path, Paint))
     })
 }
 
@@ -266,7 +263,7 @@ fn no_mix_of_calls_makes_a_circle() {
             }
         }
         let tallies = run(world, stations, &plan, Duration::from_millis(10 << random.u32(..5)));
-        if !may_overtake(stations, &plan) {
+        if !may_overtake(&plan) {
             assert_none_waits(&tallies, Duration::from_secs(5));
         }
     });

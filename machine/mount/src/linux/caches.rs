@@ -17,6 +17,10 @@ use rustix::fs::{Advice, AtFlags, Mode, OFlags, ResolveFlags, StatxFlags, chowna
 use rustix::param::page_size;
 use zerocopy::IntoBytes;
 
+/// Linux shortens a read of 2 GiB.
+const READ_BYTES_MAX: usize = 1 << 30;
+/// A sparse file could need billions.
+const READS_MAX: u64 = 1 << 16;
 const NOTIFY_INVAL_INODE: u32 = 2;
 const NOTIFY_STORE: u32 = 4;
 /// The type of a file handle that has a 64-bit node id and a generation.
@@ -65,6 +69,24 @@ pub fn write_pages(file: BorrowedFd, waits: bool) {
         if waits { libc::SYNC_FILE_RANGE_WAIT_BEFORE | libc::SYNC_FILE_RANGE_WAIT_AFTER } else { 0 };
     // SAFETY: this call has no pointer.
     unsafe { libc::sync_file_range(file.as_raw_fd(), 0, 0, libc::SYNC_FILE_RANGE_WRITE | waiting) };
+}
+
+/// `file` must have direct I/O. Linux looks for write-backs before it looks at the buffer, so no `READ` is ever sent.
+#[expect(unsafe_code)]
+pub fn await_copies(file: BorrowedFd) -> io::Result<()> {
+    let size = statx(file, "", AtFlags::EMPTY_PATH | AtFlags::STATX_DONT_SYNC, StatxFlags::SIZE)?.stx_size;
+    if size > READS_MAX * READ_BYTES_MAX as u64 {
+        return Err(io::ErrorKind::FileTooLarge.into());
+    }
+    (0..size).step_by(READ_BYTES_MAX).try_for_each(|offset| {
+        let len = (size - offset).min(READ_BYTES_MAX as u64) as usize;
+        // SAFETY: nothing is mapped at the buffer's start, so the kernel writes nothing, and reports `EFAULT`.
+        let count = unsafe { libc::pread(file.as_raw_fd(), ptr::null_mut(), len, offset.cast_signed()) };
+        match io::Error::last_os_error() {
+            error if count == -1 && error.raw_os_error() == Some(libc::EFAULT) => Ok(()),
+            error => Err(error),
+        }
+    })
 }
 
 pub fn expire_name(vnode: Vnode) {

@@ -12,7 +12,7 @@ use rustix::pipe::{SpliceFlags, fcntl_setpipe_size, pipe, splice, tee};
 
 use super::Errands;
 
-const PAGE_BYTES: usize = 4096;
+pub(super) const PAGE_BYTES: usize = 4096;
 
 /// Only errands may use or drop it, since its descriptor is in their table.
 pub(super) struct Pipe {

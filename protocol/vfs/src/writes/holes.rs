@@ -14,7 +14,7 @@ use std::time::Duration;
 
 use futures::FutureExt;
 use futures::future::{Either, Shared, join_all, select};
-use larkfs_base::Rope;
+use larkfs_base::{Bytes, Rope};
 use larkfs_fs::{Allocate, Attr, PinnedPages, WriteMode};
 use larkfs_host::Signal;
 use scopeguard::ScopeGuard;
@@ -54,6 +54,23 @@ pub(crate) struct Hole {
     /// The token has gone since it was made, so another machine may have written into it.
     is_overtaken: Cell<bool>,
     round: RefCell<Option<Shared<Finished>>>,
+    /// The fills that have not hidden it.
+    shown: RefCell<Vec<Range<u64>>>,
+}
+
+/// Where two runs of bytes that begin at `start` are `related`.
+fn runs_where(start: u64, one: &[u8], other: &[u8], related: fn(&u8, &u8) -> bool) -> Vec<Range<u64>> {
+    let verdicts = Vec::from_iter(one.iter().zip(other).map(|(a, b)| related(a, b)));
+    let runs = verdicts
+        .chunk_by(bool::eq)
+        .scan(start, |at, run| Some((run[0], std::mem::replace(at, *at + run.len() as u64)..*at)));
+    runs.filter_map(|(holds, run)| holds.then_some(run)).collect()
+}
+
+/// Whether `copy` has most of the bytes that clearing `replaced` would have changed.
+fn is_mostly(replaced: &[u8], copy: &[u8]) -> bool {
+    let cleared = || replaced.iter().zip(copy).filter(|(old, _)| **old != 0);
+    2 * cleared().filter(|(old, new)| old == new).count() > cleared().count()
 }
 
 /// Whether a caller that clears this range would zero any of these bytes in a page that it keeps. They start at `offset`.
@@ -82,7 +99,7 @@ pub(crate) struct Clearing {
 }
 
 impl Clearing {
-    fn hole_in(&self, bytes: &Range<u64>) -> Option<Rc<Hole>> {
+    pub(super) fn hole_in(&self, bytes: &Range<u64>) -> Option<Rc<Hole>> {
         self.hole.borrow().clone().filter(|hole| overlap(&hole.bytes, bytes))
     }
 
@@ -249,10 +266,13 @@ impl Vfs {
         let _or_they_are_filled_later = self.host.timeout(PATIENCE, join_all(loads)).await;
         let replaced = self.client.pin_pages(vnode.ino(), first_page..bytes.end).await?;
         let (bytes, grows) = (bytes.clone(), how.grow && bytes.end > size);
-        let (is_answered, round) = Default::default();
+        let (is_answered, round, shown) = Default::default();
         let is_overtaken = Cell::new(!self.client.has_write_token(vnode.ino()));
-        let hole = Rc::new(Hole { caller, call, bytes, replaced, grows, is_answered, is_overtaken, round });
+        let hole =
+            Rc::new(Hole { caller, call, bytes, replaced, grows, is_answered, is_overtaken, round, shown });
         pages.writing.clearing.hole.replace(Some(hole.clone()));
+        // Those that have arrived before this instant know nothing of the hole, and so must not be saved after it.
+        pages.writing.stores.taken().await;
         Ok(hole)
     }
 
@@ -313,16 +333,20 @@ impl Vfs {
             self.let_caller_pass(pages, asked, self.pass_lock(pages.vnode())).await?;
         }
         let Some(hole) = pages.writing.clearing.hole_in(asked) else { return Ok(bytes) };
+        let show = |bytes| {
+            hole.shown.borrow_mut().push(asked.clone());
+            Ok(bytes)
+        };
         if hole.is_overtaken.get() {
             if hole.is_answered.get() && would_clear_data(&hole.bytes, asked.start, &bytes) {
                 self.let_caller_pass(pages, asked, self.until_cleared(pages, &hole)).await?;
             }
-            return Ok(bytes);
+            return show(bytes);
         } else if begun.as_ref().is_some_and(|it| Rc::ptr_eq(it, &hole)) {
             select(self.end_of_round(pages.vnode(), &hole), pin!(pages.writing.clearing.end_of(&hole))).await;
             let is_at_an_end = asked.start < hole.bytes.start || hole.bytes.end < asked.end;
             if !self.is_held_up(pages, &hole).await || is_at_an_end {
-                return Ok(bytes);
+                return show(bytes);
             }
         }
         let (start, replaced) = hole.replaced_in(asked.start..asked.start + bytes.len() as u64).await?;
@@ -333,26 +357,60 @@ impl Vfs {
         Ok(hidden)
     }
 
-    /// The bytes of a write-back that a hole has replaced, if its caller has yet to clear them. It waits for such a write-back.
-    /// But it may have cleared this page and be waiting for another, so bytes that differ are stores.
+    /// The bytes of a write-back that are older than the `hole` which was being cleared when it arrived. Its caller may have
+    /// cleared this page and be waiting for another, so bytes that differ from the replaced ones are stores.
     pub(super) async fn uncleared(
         &self,
         pages: &FilePages,
+        hole: &Rc<Hole>,
         offset: u64,
         new: &[u8],
     ) -> Result<Vec<Range<u64>>> {
-        let hole = match pages.writing.clearing.hole_in(&(offset..offset + new.len() as u64)) {
-            Some(hole) if self.is_held_up(pages, &hole).await => hole,
-            _ => return Ok(Vec::new()),
-        };
+        // From Linux 6.16 the caller waits for such a write-back.
+        let is_held_up = self.is_held_up(pages, hole).await;
+        if !is_held_up && !self.kernel.abilities().copies_write_backs {
+            return Ok(Vec::new());
+        }
         let (start, replaced) = hole.replaced_in(offset..offset + new.len() as u64).await?;
-        let replaced = replaced.to_bytes();
-        let are_same =
-            Vec::from_iter(replaced.iter().zip(&new[(start - offset) as usize..]).map(|(a, b)| a == b));
-        let runs = are_same
-            .chunk_by(bool::eq)
-            .scan(start, |at, run| Some((run[0], std::mem::replace(at, *at + run.len() as u64)..*at)));
-        Ok(runs.filter_map(|(is_same, run)| is_same.then_some(run)).collect())
+        let (replaced, mut old) = (replaced.to_bytes(), Vec::new());
+        for page in (start - start % PAGE_BYTES..start + replaced.len() as u64).step_by(PAGE_BYTES as usize) {
+            let part = page.max(start)..(page + PAGE_BYTES).min(start + replaced.len() as u64);
+            let from = |first: u64| (part.start - first) as usize..(part.end - first) as usize;
+            let (replaced, copy) = (&replaced[from(start)], &new[from(offset)]);
+            let is_whole = hole.bytes.start <= page && page + PAGE_BYTES <= hole.bytes.end;
+            let unchanged = || runs_where(part.start, replaced, copy, u8::eq);
+            if !is_held_up && hole.shown.borrow().iter().any(|it| it.contains(&page)) {
+                continue;
+            } else if is_held_up || is_whole {
+                // The caller has removed a whole page, so no program can store there again before a fill has shown the hole.
+                old.extend(unchanged());
+            } else if let Some(present) = self.present_page(pages, page).await {
+                // Nobody can store to it before this write-back has been answered, so only the caller has changed it.
+                old.extend(runs_where(
+                    part.start,
+                    present.get(from(page).start..).unwrap_or(&[]),
+                    copy,
+                    u8::ne,
+                ));
+            } else if is_mostly(replaced, copy) {
+                old.extend(unchanged());
+            }
+        }
+        Ok(old)
+    }
+
+    /// For a page whose write-back is unanswered. If it goes meanwhile, its fill waits for that answer, and so does the read.
+    async fn present_page(&self, pages: &FilePages, offset: u64) -> Option<Bytes> {
+        let mut patience = STUCK_AFTER;
+        // Linux tells a node without privilege that every page is there.
+        while self.kernel.abilities().opens_by_handle && self.kernel.has_page(pages.vnode(), offset).await {
+            if let Ok(page) = self.host.timeout(patience, self.kernel.load_page(pages.vnode(), offset)).await
+            {
+                return page;
+            }
+            patience *= 2;
+        }
+        None
     }
 
     /// A size that a hole has raised would show that hole. Only a `stat` and a `read` wait: they go by that size, and cannot have

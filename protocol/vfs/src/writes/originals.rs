@@ -3,7 +3,7 @@
 //! That is normally what the client would read, so nothing is kept. But another machine's parting commit changes the file
 //! before the pages have gone. The file's extents are pinned just before that, or its old bytes would pass for stores.
 
-use std::cell::RefCell;
+use std::cell::{Cell, RefCell};
 use std::collections::BTreeMap;
 use std::rc::Rc;
 
@@ -18,6 +18,8 @@ const PAGE: usize = PAGE_BYTES as usize;
 #[derive(Default)]
 pub(crate) struct Originals {
     pinned: RefCell<Option<Result<Rc<PinnedPages>>>>,
+    /// No absence has come between the pages and the pin.
+    is_exact: Cell<bool>,
     /// The pages that have been written back since, by offset.
     taken: RefCell<BTreeMap<u64, Bytes>>,
     turn: Turns,
@@ -25,10 +27,16 @@ pub(crate) struct Originals {
 
 impl Originals {
     /// Returns what to call once the pages have gone.
-    pub(super) async fn pin(&self, client: &Client, ino: Ino) -> impl FnOnce() + use<> {
+    pub(super) async fn pin(
+        &self,
+        client: &Client,
+        ino: Ino,
+        handle: Option<Handle>,
+    ) -> impl FnOnce() + use<> {
         let _turn = self.turn.take().await;
         if self.pinned.borrow().is_none() {
             self.pinned.replace(Some(client.pin_pages(ino, 0..u64::MAX).await.map(Rc::new)));
+            self.is_exact.set(handle.is_some_and(|it| !client.may_be_overtaken(it)));
         }
         let pinned = self.pinned.borrow().iter().flatten().next().map(Rc::downgrade).unwrap_or_default();
         move || pinned.upgrade().iter().for_each(|it| it.let_go())
@@ -36,6 +44,11 @@ impl Originals {
 
     pub(super) fn are_pinned(&self) -> bool {
         self.pinned.borrow().is_some()
+    }
+
+    /// Whether [`Originals::read`] gives what the pages held, whatever has become of the file since.
+    pub(super) fn are_exact(&self) -> bool {
+        self.are_pinned() && self.is_exact.get()
     }
 
     /// The kernel is getting a page under a token, so all older ones have gone.

@@ -12,7 +12,7 @@ use std::rc::Rc;
 use futures::FutureExt;
 use futures::future::{join_all, select};
 
-use crate::ids::Vnode;
+use crate::ids::{Fh, Vnode};
 use crate::pages::{FilePages, PAGE_BYTES, STUCK_AFTER, WHOLE_FILE};
 use crate::settling::PATIENCE;
 use crate::vfs::Vfs;
@@ -43,7 +43,8 @@ impl Vfs {
             self.hide(pages.vnode(), writing.stores.unanswered()).await;
             // The other machine's change may be a truncation, which clears the rest of the last page.
             writing.copies.forget(&WHOLE_FILE);
-            let let_go = writing.originals.pin(&self.client, pages.vnode().ino()).await;
+            let handle = pages.any_handle().map(Fh::handle);
+            let let_go = writing.originals.pin(&self.client, pages.vnode().ino(), handle).await;
             self.host.spawn(swept.clone().map(|()| let_go()));
         };
         select(swept.clone(), pin!(has_gone_round)).await;
