@@ -13,7 +13,7 @@ Each file costs six or more Raft entries in series, and a segment of its own. Th
 | Large files in the same way | One change holds 2,048 extents, so longer or sparse files would need an orphan that is kept from the reaper, and a second writer. Not built. |
 | **Large files by `O_TMPFILE` through the mount** | Chosen, above 1 MiB or with holes. The mount's writer already fills a link and rides out faults, and a kill leaves nothing. The same change then links it over the old name, which no system call can. |
 | Subdirectories in their parent's batch | One entry for a whole small tree, but it would stay in one shard for ever. Not built. |
-| A file of progress | It could be wrong, and several machines would have to share it. Comparing the trees is needed for the second run anyway. |
+| A file of progress | It could be wrong, and several machines would have to share it. Comparing the trees is needed for the second run anyway. The later ledger is no such file: it only spares reading. |
 
 A batch has up to 128 files of one directory, 4 MiB in one segment, and 256 KiB of inline bytes and attributes. That bounds its plan under the node's lock.
 Every batch also sets its directory's times, so no last pass is needed for them, in whatever order threads and machines finish.
@@ -21,12 +21,11 @@ Changes of an existing inode's owner or mode, and `rmdir`, go through the mount,
 
 ## Knowing that two trees are equal
 - **Size and time are not enough.** The manual used to say `rsync -I`, since a file that has lost data keeps both. So each shard is asked once whether it suspects a loss.
-  A copy's change time is from before its source was read, so a source with a later one has its bytes compared. That costs reads, and no copy.
-  The import itself raises that time when it takes another name from the copy, and so once hid a change (N450). To remember such copies would not outlast an interrupted run. So a copy that has ever lost a name, as its count of changes shows, is compared in every run.
+  At first, bytes were compared if the source's change time was later than the copy's. That missed changes in five ways, and a ledger of states that were found equal has [replaced it](bugs/N643-N652-N781-N782-an-import-trusted-the-order-of-times.md).
 - **Hard links need no shared table.** A first walk counts each inode's names within the source. A backup's files all have several links, but mostly one name in a generation, and must still go in batches. That takes 8 bytes for each such name.
   One part has all the names of a file. A copy is kept only if its link count equals the number of those names that lead to it, which also parts files that the source has parted.
 - **Parts go by a hash of the directory's path,** or of the file's if it is large. Sharing out a listing by position would spread a huge directory, but two machines can see different listings, and would both skip a file that has not changed.
-- **Status 0 needs a last walk of the source,** which names whatever has a later change time than the first walk saw. It uses only the source's own clock.
+- **Status 0 needs a last walk of the source,** which names whatever is not exactly as the first walk saw it.
   Names that only the destination has give status 1, since the trees are then not equal.
 
 ## Figures
@@ -58,5 +57,4 @@ Only the row with 4 to a directory was measured after that last change.
 - A directory keeps all its imported files in its own shard, although the mount spreads them beyond 100,000.
 - An import is not throttled. What it costs other machines' saves was not measured.
 - Each part walks the whole source three times, and keeps the paths of all files with several names in memory. No source on a real NFS server was tried, nor a tree of millions.
-- `--verify` reads through the importing node, whose memory may still have the last large files that it wrote.
 - A small directory still costs five entries, of which four make it in another shard.

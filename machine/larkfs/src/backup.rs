@@ -3,6 +3,7 @@
 //! | File | Mechanism |
 //! |---|---|
 //! | `destination` | the generations, and what lets an interrupted run go on |
+//! | `trial` | refusing a file system that could not keep a backup |
 //! | `plan` | which paths are out of date, and where the last generation has their files |
 //! | `fill` | putting those paths in |
 //! | `verify` | comparing a generation with its snapshot |
@@ -13,6 +14,7 @@
 mod destination;
 mod fill;
 mod plan;
+mod trial;
 mod verify;
 
 use std::collections::{BTreeMap, BTreeSet};

@@ -145,6 +145,11 @@ pub enum Command {
         /// Also remove from DEST what SOURCE lacks.
         #[arg(long)]
         delete: bool,
+        // It lifts a guard, so there is no gain to measure. It is off because a server that has failed to mount looks
+        // just the same. Turn it on for one run, if SOURCE has really been emptied. See journal/import.md.
+        /// Delete even if SOURCE is empty, or /etc/fstab lists a file system there that is not mounted.
+        #[arg(long, requires = "delete")]
+        even_if_empty: bool,
         // It finds damage, and changes that have left a file's size and times alone. It is off because it reads all
         // data on both sides. Turn it on before the source is given up. See journal/import.md.
         /// Then read every byte back, and compare it.
@@ -331,11 +336,12 @@ impl Command {
             Command::Backup { dest, keep, verify, via } => {
                 return block_on(backup::run(&via, &dest, keep.into(), verify));
             }
-            Command::Import { source, dest, delete, verify, part, json } => {
+            Command::Import { source, dest, delete, even_if_empty, verify, part, json } => {
                 return import::run(
                     &source,
                     &dest,
                     &Options { deletes: delete, verifies: verify, part },
+                    even_if_empty,
                     json,
                 );
             }

@@ -1,6 +1,7 @@
 //! Making a tree of the cluster equal to one of another file system. See journal/import.md.
 //!
-//! It keeps no state of its own. Each run compares the two trees, so the next one resumes whatever has stopped this.
+//! Each run compares the two trees, so the next one resumes whatever has stopped this. All that it keeps is what spares that
+//! run some reading.
 //!
 //! | File | Job |
 //! |---|---|
@@ -8,6 +9,7 @@
 //! | `census` | walks of the source alone: before the copy, and after it |
 //! | `walk` | going through both trees, and removing what the source lacks |
 //! | `files` | comparing and copying anything but directories |
+//! | `ledger` | remembering which copies have their originals' bytes |
 //! | `links` | files that have several names |
 //! | `channel` | sending batches to the node |
 //! | `pool`, `report` | threads; what they have done |
@@ -15,13 +17,13 @@
 mod census;
 pub mod channel;
 mod files;
+mod ledger;
 mod links;
 mod pool;
 mod report;
 mod source;
 mod walk;
 
-use std::hash::{BuildHasher, BuildHasherDefault, DefaultHasher};
 use std::os::unix::ffi::OsStrExt;
 use std::path::Path;
 use std::str::FromStr;
@@ -29,15 +31,20 @@ use std::str::FromStr;
 use anyhow::{Context, Result};
 use indicatif::ProgressBar;
 use larkfs_base::Ino;
+use larkfs_history::Overview;
+use pollster::block_on;
 
 use self::census::Census;
+use self::ledger::Ledger;
 use self::report::Report;
 pub use self::report::Summary;
 use self::walk::Pass;
+use crate::history_channel;
 use crate::tree::Tree;
 
 /// A longer file is written through the mount, and not in a batch.
 const SMALL_BYTES_MAX: u64 = 1 << 20;
+const LEDGERS: &str = "/var/cache/larkfs/imports";
 
 pub struct Options {
     pub deletes: bool,
@@ -67,8 +74,7 @@ impl FromStr for Part {
 impl Part {
     /// The machines must agree, so this may rest on nothing that another file's change could alter.
     fn has(self, path: &Path) -> bool {
-        let hash = BuildHasherDefault::<DefaultHasher>::new().hash_one(path.as_os_str().as_bytes());
-        hash % self.count == self.index
+        source::hash(path.as_os_str().as_bytes()) % self.count == self.index
     }
 
     /// A directory's small files stay together, so that they fill batches.
@@ -81,11 +87,22 @@ impl Part {
 pub fn run(source: &Path, dest: &Path, top: Ino, options: &Options, bar: ProgressBar) -> Result<Summary> {
     let from = Tree::open(source).with_context(|| format!("cannot open {}", source.display()))?;
     let (to, report) = (Tree::open(dest)?, Report::new(bar));
+    let Overview { cluster, era, .. } = block_on(history_channel::connect(dest)?.overview(true))?;
+    let Part { index, count } = options.part;
+    let ledger = Ledger::open(Path::new(LEDGERS), &format!("{cluster}-{era}-{top}-{}-of-{count}", index + 1));
     let census = Census::take(&from, options.part, &report)?;
-    let pass =
-        |is_verifying| Pass { from: &from, to: &to, options, census: &census, report: &report, is_verifying };
+    let pass = |is_verifying| Pass {
+        from: &from,
+        to: &to,
+        options,
+        census: &census,
+        ledger: &ledger,
+        report: &report,
+        is_verifying,
+    };
     report.expect_passes(1 + u64::from(options.verifies));
     pass(false).run(dest, top)?;
+    ledger.forget_earlier_runs();
     if options.verifies {
         pass(true).run(dest, top)?;
     }

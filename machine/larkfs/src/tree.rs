@@ -17,13 +17,27 @@ use futures::{StreamExt, TryStreamExt, stream};
 use larkfs_base::{Epoch, MIB};
 use larkfs_history::{History, Pieces, Version};
 use larkfs_host::Class;
-use larkfs_meta::{Attr, Kind};
+use larkfs_meta::{ACCESS_ACL, Attr, DEFAULT_ACL, Kind};
 use rustix::fs::{AtFlags, CWD, FileType, Mode, OFlags, SeekFrom, Timespec, Timestamps};
 
 const CHUNK_BYTES: u64 = 2 * MIB as u64;
 const CHUNKS_AT_ONCE_MAX: usize = 16;
-/// The tree's own machine gives every file one.
-pub const LABEL_XATTR: &str = "security.selinux";
+/// The tree's own machine gives every file a label. XFS shows root each ACL a second time, and to set or remove that copy
+/// changes the ACL.
+const LOCAL_XATTRS: [&[u8]; 3] = [b"security.selinux", b"trusted.SGI_ACL_FILE", b"trusted.SGI_ACL_DEFAULT"];
+
+/// Whether an extended attribute belongs to the file, and not to the file system that has it. No other is copied, compared or
+/// removed, although earlier imports have brought some into clusters.
+pub fn is_portable(xattr: &[u8]) -> bool {
+    let is_in = |namespace: &&str| xattr.starts_with(namespace.as_bytes());
+    [ACCESS_ACL, DEFAULT_ACL].contains(&xattr)
+        || ["user.", "trusted.", "security."].iter().any(is_in) && !LOCAL_XATTRS.contains(&xattr)
+}
+
+/// Unlike dropping the file, this tells if its server could not save it.
+pub fn close(file: File) -> io::Result<()> {
+    Ok(nix::unistd::close(file)?)
+}
 
 pub struct Tree(OwnedFd);
 
@@ -101,7 +115,7 @@ fn is_of_kind(found: &Metadata, kind: Kind) -> bool {
     FileType::from_raw_mode(found.mode()) == file_type(kind)
 }
 
-fn has_time_of(found: &Metadata, attr: &Attr) -> bool {
+pub fn has_time_of(found: &Metadata, attr: &Attr) -> bool {
     (found.mtime(), found.mtime_nsec()) == (attr.mtime.seconds, attr.mtime.nanos.into())
 }
 
@@ -115,7 +129,7 @@ fn wrong_xattrs<'a>(path: &Path, old: &'a Version) -> io::Result<BTreeMap<OsStri
         old.xattrs.iter().map(|(name, value)| (OsStr::from_bytes(name).to_owned(), Some(&value[..])));
     let mut all = BTreeMap::from_iter(present.into_iter().map(|name| (name, None)).chain(wanted));
     all.retain(|name, value| {
-        name != LABEL_XATTR
+        is_portable(name.as_bytes())
             && xattr::get_deref(path, name).ok().flatten().as_deref() != *value
             && !larkfs_base::planted("backups-lose-attributes")
     });
@@ -125,6 +139,11 @@ fn wrong_xattrs<'a>(path: &Path, old: &'a Version) -> io::Result<BTreeMap<OsStri
 impl Held {
     pub fn open(path: &Path) -> io::Result<Held> {
         hold(path, OFlags::empty()).map(|(inode, path)| Held { inode, path })
+    }
+
+    /// Unlike `open`, it has Linux mount what is mounted there on demand.
+    pub fn open_directory(path: &Path) -> io::Result<Held> {
+        hold(path, OFlags::DIRECTORY).map(|(inode, path)| Held { inode, path })
     }
 
     pub fn of(file: &impl AsRawFd) -> io::Result<Held> {
@@ -148,6 +167,18 @@ impl Held {
                 .context("cannot set its time")?;
         }
         Ok(())
+    }
+
+    /// What it lacks of `old`, if anything. Some file systems report success for a change that they ignore.
+    pub fn wrong_attribute(&self, old: &Version) -> io::Result<Option<&'static str>> {
+        let (found, attr) = (self.metadata()?, &old.attr);
+        Ok(if (found.uid(), found.gid()) != (attr.uid, attr.gid) {
+            Some("owner")
+        } else if attr.kind != Kind::Symlink && found.mode() & 0o7777 != u32::from(attr.mode) {
+            Some("mode")
+        } else {
+            (!wrong_xattrs(self, old)?.is_empty()).then_some("ACL or extended attributes")
+        })
     }
 
     pub fn set_all_but_times(&self, old: &Version) -> Result<()> {
@@ -197,7 +228,10 @@ impl Source<'_> {
             let file = File::options().write(true).create_new(true).mode(0o600).open(path)?;
             self.fill(&file, attr).await?;
             finish(&file)?;
-            return Ok(Held::of(&file)?);
+            let held = Held::of(&file)?;
+            close(file)?;
+            ensure!(held.metadata()?.len() == attr.size, "not all of it has been saved");
+            return Ok(held);
         }
         let target = if attr.kind == Kind::Symlink { Some(self.target(attr).await?) } else { None };
         match &target {
@@ -239,19 +273,16 @@ impl Source<'_> {
 
     /// How the path differs from `old`, if it does. What is in a directory is not looked at.
     pub async fn compare(&self, path: &Path, old: &Version) -> Result<Option<&'static str>> {
-        let Ok((_held, held_path)) = hold(path, OFlags::empty()) else { return Ok(Some("missing")) };
-        let (found, attr) = (held_path.metadata()?, &old.attr);
+        let Ok(held) = Held::open(path) else { return Ok(Some("missing")) };
+        let (found, attr) = (held.metadata()?, &old.attr);
         let has_contents = is_of_kind(&found, attr.kind)
             && match attr.kind {
-                Kind::File => self.has_contents_of(&held_path, attr).await?,
+                Kind::File => self.has_contents_of(&held, attr).await?,
                 Kind::Symlink => path.read_link()?.into_os_string() == self.target(attr).await?,
                 Kind::CharDevice | Kind::BlockDevice => found.rdev() == u64::from(attr.rdev),
                 Kind::Directory | Kind::Fifo | Kind::Socket => true,
             };
-        let has_attributes = (found.uid(), found.gid(), found.mode() & 0o7777)
-            == (attr.uid, attr.gid, attr.mode.into())
-            && has_time_of(&found, attr)
-            && wrong_xattrs(&held_path, old)?.is_empty();
+        let has_attributes = has_time_of(&found, attr) && held.wrong_attribute(old)?.is_none();
         Ok(if has_contents {
             (!has_attributes).then_some("other attributes")
         } else {

@@ -6,6 +6,7 @@
 //! .larkfs/state.json       the list of generations, and the run that is under way
 //! .larkfs/NAME.json        the paths in which that generation differs from the one before
 //! .larkfs/unfinished/      the generation that is being made
+//! .larkfs/trial/           a file by which the file system is tried
 //! .larkfs/staging/         files that are not yet whole and synced
 //! ```
 
@@ -21,6 +22,7 @@ use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
 
 use super::plan::Stale;
+use super::trial;
 use crate::tree::Tree;
 
 const PRIVATE: &str = ".larkfs";
@@ -49,8 +51,9 @@ struct State {
 pub struct Generation {
     name: String,
     pub snapshot: String,
-    /// Of the snapshot. Without it nothing is built on this generation: release 0.2.0 made it, or users could change it.
-    #[serde(default)]
+    /// Of the snapshot. Without it nothing is built on this generation: users could change it, or a release up to 0.3.0 made
+    /// it. Those did not read their copies back, and had another name for this field or none.
+    #[serde(default, rename = "checked_epoch")]
     pub epoch: Option<Epoch>,
     pub era: u64,
     pub scratch: Vec<OsString>,
@@ -94,6 +97,7 @@ impl Destination {
             destination.state.cluster == cluster,
             "it has another cluster's backups: name a new directory"
         );
+        trial::run(&destination.private("trial"))?;
         destination.shut_users_out()?;
         destination.publish()?;
         Ok(destination)

@@ -3,12 +3,12 @@
 use std::cell::{Cell, RefCell};
 use std::collections::{BTreeMap, BTreeSet};
 use std::ffi::{OsStr, OsString};
-use std::fs::{self, File};
+use std::fs::{self, File, Metadata};
 use std::io;
 use std::os::unix::ffi::OsStrExt;
 use std::path::{Path, PathBuf};
 
-use anyhow::Result;
+use anyhow::{Result, bail, ensure};
 use futures::future::try_join_all;
 use futures::{StreamExt, TryStreamExt, stream};
 use larkfs_base::{Ino, MIB};
@@ -17,7 +17,7 @@ use larkfs_meta::{Entry, Kind, Name, Scratch};
 
 use super::destination::{make_private_directory, remove};
 use super::plan::{Plan, Stale};
-use crate::tree::{Held, Source, Tree};
+use crate::tree::{Held, Source, Tree, has_time_of};
 
 /// In one directory.
 const FILES_AT_ONCE_MAX: usize = 8;
@@ -45,6 +45,10 @@ struct Fill<'a> {
     previous: Option<&'a Tree>,
     tree: &'a Tree,
     staging: &'a Path,
+    /// It was opened before anything was written, since `syncfs` may report no earlier error.
+    disk: File,
+    /// What makes a copy last, before it is closed.
+    finish: fn(&File) -> io::Result<()>,
     /// Copies that get the first of their names after the next sync.
     staged: RefCell<Vec<(PathBuf, Vec<PathBuf>)>>,
     staged_bytes: Cell<u64>,
@@ -71,6 +75,9 @@ pub async fn run(
     staging: &Path,
 ) -> Result<Filled> {
     let (routes, (staged, staged_bytes, linked, directories, filled)) = (stale.routes(), Default::default());
+    let disk = File::open(staging)?;
+    // Linux does not pass `syncfs` on to the server of a FUSE mount.
+    let is_fuse = rustix::fs::fstatfs(&disk)?.f_type == libc::FUSE_SUPER_MAGIC;
     let fill = Fill {
         source,
         plan,
@@ -79,6 +86,8 @@ pub async fn run(
         previous,
         tree,
         staging,
+        disk,
+        finish: if is_fuse { File::sync_all } else { |_| Ok(()) },
         staged,
         staged_bytes,
         linked,
@@ -90,10 +99,28 @@ pub async fn run(
     walk(vec![root], async |dir| fill.directory(dir).await).await?;
     fill.hard_links().await?;
     for dir in fill.directories.take().iter().rev() {
-        let set = || Held::open(&tree.place(&dir.path)?)?.set_attributes(&dir.version);
+        let set = || {
+            let held = Held::open(&tree.place(&dir.path)?)?;
+            give_attributes(&held, &dir.version).and_then(|()| check_time(&held.metadata()?, dir))
+        };
         fill.note([&dir.path], set())?;
     }
     Ok(fill.filled.take())
+}
+
+/// Sets them, and reads all but the time back.
+pub fn give_attributes(copy: &Held, version: &Version) -> Result<()> {
+    copy.set_attributes(version)?;
+    if let Some(wrong) = copy.wrong_attribute(version)? {
+        bail!("the destination has not kept its {wrong}");
+    }
+    Ok(())
+}
+
+/// A disk may know only some centuries. The copy is worth having all the same, so it stays, and each run that finds it says so.
+fn check_time(found: &Metadata, of: &Item) -> Result<()> {
+    ensure!(has_time_of(found, &of.version.attr), "the destination has not kept its modification time");
+    Ok(())
 }
 
 impl Fill<'_> {
@@ -162,11 +189,13 @@ impl Fill<'_> {
         let (place, attr) = (self.tree.place(&file.path)?, &file.version.attr);
         let origin = file.origin.as_ref().filter(|origin| self.plan.may_share(attr.ino, origin));
         let share = || fs::hard_link(&*self.previous?.place(origin?).ok()?, &*place).ok();
-        if share().is_some() || attr.nlink == 1 && place.symlink_metadata().is_ok() {
+        if share().is_some() {
             Ok(())
         } else if attr.nlink > 1 {
             self.linked.borrow_mut().entry(attr.ino).or_default().push(file);
             Ok(())
+        } else if let Ok(found) = place.symlink_metadata() {
+            self.note([&file.path], check_time(&found, &file)).map(drop)
         } else {
             drop(place);
             self.copy(&[file]).await
@@ -177,11 +206,14 @@ impl Fill<'_> {
     async fn copy(&self, names: &[Item]) -> Result<()> {
         let version = &names[0].version;
         let copy = self.staging.join(version.attr.ino.to_string());
-        let created = self.source.create(&copy, &version.attr, |_| Ok(())).await;
-        if !self.note(names.iter().map(|it| &it.path), created.and_then(|it| it.set_attributes(version)))? {
-            return Ok(remove(&copy)?);
-        }
-        self.staged.borrow_mut().push((copy, names.iter().map(|it| it.path.clone()).collect()));
+        let created = self.source.create(&copy, &version.attr, self.finish).await;
+        let found = created.and_then(|it| give_attributes(&it, version).and_then(|()| Ok(it.metadata()?)));
+        let paths = || names.iter().map(|it| &it.path);
+        match found {
+            Ok(found) => self.note(paths(), check_time(&found, &names[0]))?,
+            Err(error) => return self.note(paths(), Err(error)).and_then(|_| Ok(remove(&copy)?)),
+        };
+        self.staged.borrow_mut().push((copy, paths().cloned().collect()));
         self.staged_bytes.update(|bytes| bytes + version.attr.stored_bytes);
         self.filled.borrow_mut().files_copied += 1;
         let is_due =
@@ -190,7 +222,7 @@ impl Fill<'_> {
     }
 
     fn name_staged_copies(&self) -> Result<()> {
-        rustix::fs::syncfs(File::open(self.staging)?)?;
+        rustix::fs::syncfs(&self.disk)?;
         self.staged_bytes.set(0);
         for (copy, paths) in self.staged.take() {
             let named = self.tree.place(&paths[0]).and_then(|place| fs::rename(copy, &*place));
@@ -216,7 +248,8 @@ impl Fill<'_> {
                 Ok(fs::hard_link(&*first, &*self.tree.place(&it.path)?)?)
             };
             let linked = names.iter().filter(|it| present(it).is_none()).try_for_each(link);
-            self.note(names.iter().map(|it| &it.path), linked)?;
+            let checked = linked.and_then(|()| check_time(&first.symlink_metadata()?, &names[0]));
+            self.note(names.iter().map(|it| &it.path), checked)?;
         }
         Ok(())
     }

@@ -1,24 +1,37 @@
 //! `larkfs import`.
 
+use std::fs::{self, DirBuilder};
 use std::io::ErrorKind;
+use std::os::unix::fs::DirBuilderExt;
 use std::path::Path;
 
-use anyhow::{Context, Result, ensure};
+use anyhow::{Context, Result, bail, ensure};
 use larkfs_meta::Kind;
 use pollster::block_on;
 
 use super::restore::Located;
 use super::{Exit, printable, progress_bar};
 use crate::import::{self, Options, Summary};
+use crate::node::fstab;
 use crate::units::{counted, size};
 
-pub fn run(source: &Path, dest: &Path, options: &Options, json: bool) -> Result<Exit> {
+pub fn run(
+    source: &Path,
+    dest: &Path,
+    options: &Options,
+    is_absence_meant: bool,
+    json: bool,
+) -> Result<Exit> {
     ensure!(rustix::process::geteuid().is_root(), "only root can import, since files keep their owners");
     let source = source.canonicalize().with_context(|| format!("cannot find {}", printable(source)))?;
     ensure!(source.is_dir(), "{} is not a directory", printable(&source));
     // Before anything is made, in case it is not on a larkfs mount.
     block_on(Located::find(&dest.join(""), json))?;
-    match std::fs::create_dir(dest) {
+    if options.deletes && !is_absence_meant {
+        ensure_is_there(&source, dest)?;
+    }
+    // It is closed until it has the source's rights.
+    match DirBuilder::new().mode(0o700).create(dest) {
         Err(error) if error.kind() == ErrorKind::AlreadyExists => {}
         made => made.with_context(|| format!("cannot make {}", printable(dest)))?,
     }
@@ -37,6 +50,34 @@ pub fn run(source: &Path, dest: &Path, options: &Options, json: bool) -> Result<
         Summary { extra_names: 1.., .. } | Summary { has_foreign_acls: true, .. } => Exit::Warning,
         _ => Exit::Ok,
     })
+}
+
+/// A mirror of a bare mount point, or of a new disk, would be empty.
+fn ensure_is_there(source: &Path, dest: &Path) -> Result<()> {
+    const ADVICE: &str = "mount it, or add --even-if-empty if that is meant";
+    let has_names = |dir: &Path| {
+        let is_own =
+            |it: &fs::DirEntry| ["lost+found", ".snapshot"].iter().any(|name| it.file_name() == *name);
+        fs::read_dir(dir).map(|mut all| all.any(|it| !it.as_ref().is_ok_and(is_own)))
+    };
+    let would_lose = |below: &Path| has_names(&dest.join(below)).unwrap_or(false);
+    for point in fstab::absent_mounts() {
+        let below = if source.starts_with(&point) { Ok("".as_ref()) } else { point.strip_prefix(source) };
+        if below.is_ok_and(would_lose) {
+            bail!(
+                "/etc/fstab lists {}, which is not mounted, so --delete would remove the copy of it: {ADVICE}",
+                printable(&point)
+            );
+        }
+    }
+    ensure!(
+        has_names(source).with_context(|| format!("cannot list {}", printable(source)))?
+            || !would_lose("".as_ref()),
+        "{} is empty, so --delete would remove all that {} has: {ADVICE}",
+        printable(source),
+        printable(dest)
+    );
+    Ok(())
 }
 
 fn describe(summary: &Summary) -> String {

@@ -3,56 +3,76 @@
 
 use std::ffi::OsString;
 use std::fs::Metadata;
-use std::hash::{BuildHasher, BuildHasherDefault, DefaultHasher};
+use std::io;
 use std::os::unix::ffi::OsStrExt;
 use std::os::unix::fs::MetadataExt;
 use std::path::{Path, PathBuf};
 use std::sync::{Mutex, PoisonError};
+use std::time::Duration;
 
 use anyhow::{Result, bail};
-use larkfs_base::Timestamp;
 use larkfs_meta::Name;
+use rustix::fs::{AtFlags, CWD, StatxFlags};
 
 use super::report::Report;
-use super::source::{CHANGED, change_time, hold, list};
+use super::source::{CHANGED, Fingerprint, hash, hold, list};
 use super::{Part, pool};
 use crate::tree::Tree;
 
 const NAMES_PER_JOB_MAX: usize = 256;
-/// A change time that is further ahead comes from a wrong clock, and would hide all real changes.
-const FUTURE_SECONDS_MAX: i64 = 600;
+/// Changes that are closer together may leave the same change time: on most file systems, and on those that keep whole seconds.
+const TICK_MAX: Duration = Duration::from_millis(20);
+const COARSE_TICK_MAX: Duration = Duration::from_secs(2);
+const COARSE_NANOS: i64 = 10_000_000;
 
 #[derive(Default)]
 pub struct Census {
+    /// Of every name, in order.
+    fingerprints: Vec<Fingerprint>,
     /// A hash for each name of a file that has several, in order. Every file of a backup has, so this must be small.
     linked: Vec<u64>,
-    /// By the source's own clock.
-    last_change: Timestamp,
-    horizon_seconds: i64,
+    has_whole_seconds: bool,
+    /// One that keeps none shows coarse modification times in their place, as FAT, SquashFS and SSHFS do.
+    pub has_change_times: bool,
 }
 
 fn hash_of_links(found: &Metadata) -> u64 {
-    BuildHasherDefault::<DefaultHasher>::new().hash_one((found.dev(), found.ino(), found.nlink()))
+    hash((found.dev(), found.ino(), found.nlink()))
 }
 
 impl Census {
+    /// Any change that is made after this has returned gives its name a fingerprint that is not in it.
     pub fn take(tree: &Tree, part: Part, report: &Report) -> Result<Census> {
-        let horizon_seconds = super::files::now().seconds + FUTURE_SECONDS_MAX;
-        let census = Mutex::new(Census { horizon_seconds, ..Census::default() });
-        visit_all(tree, |path, found| {
-            let size = if found.is_file() { found.len() } else { 0 };
-            if !found.is_dir() && part.has_file(path, size) {
-                report.expect(1, size);
-            }
-            let mut census = census.lock().unwrap_or_else(PoisonError::into_inner);
-            census.linked.extend((found.nlink() > 1 && !found.is_dir()).then(|| hash_of_links(found)));
-            if found.ctime() < horizon_seconds {
-                census.last_change = census.last_change.max(change_time(found));
-            }
-        })?;
+        let census = Mutex::new(Census::default());
+        visit_all(
+            tree,
+            |it| it.symlink_metadata(),
+            |path, found| {
+                // The copy names what cannot be read.
+                let Ok(found) = &found else { return };
+                let size = if found.is_file() { found.len() } else { 0 };
+                if !found.is_dir() && part.has_file(path, size) {
+                    report.expect(1, size);
+                }
+                let fingerprint = Fingerprint::of(path, found);
+                let mut census = census.lock().unwrap_or_else(PoisonError::into_inner);
+                census.fingerprints.push(fingerprint);
+                census.linked.extend((found.nlink() > 1 && !found.is_dir()).then(|| hash_of_links(found)));
+                census.has_whole_seconds |= found.ctime_nsec() == 0;
+                census.has_change_times |= found.ctime_nsec() % COARSE_NANOS != 0
+                    || (found.ctime(), found.ctime_nsec()) != (found.mtime(), found.mtime_nsec());
+            },
+        )?;
         let mut census = census.into_inner().unwrap_or_else(PoisonError::into_inner);
+        census.fingerprints.sort_unstable();
         census.linked.sort_unstable();
+        std::thread::sleep(if census.has_whole_seconds { COARSE_TICK_MAX } else { TICK_MAX });
         Ok(census)
+    }
+
+    /// Whether a name still is as it was.
+    pub fn has(&self, fingerprint: Fingerprint) -> bool {
+        self.fingerprints.binary_search(&fingerprint).is_ok()
     }
 
     /// Whether a file may have further names in the tree. Fails if that can no longer be told.
@@ -68,36 +88,59 @@ impl Census {
     /// A name that has come or gone shows in its directory.
     pub fn name_later_changes(&self, tree: &Tree, part: Part, report: &Report) -> Result<()> {
         report.begin("looking for changes");
-        let horizon_seconds = self.horizon_seconds.max(super::files::now().seconds + FUTURE_SECONDS_MAX);
-        visit_all(tree, |path, found| {
-            let is_own = if found.is_dir() { part.has(path) } else { part.has_file(path, found.len()) };
-            if is_own && change_time(found) > self.last_change && found.ctime() < horizon_seconds {
+        visit_all(tree, look_afresh, |path, found| {
+            let found = &match found {
+                Ok(found) => found,
+                Err(error) if error.kind() == io::ErrorKind::NotFound => return,
+                Err(error) => return report.fail(path, format!("cannot read it: {error}")),
+            };
+            // Which part has a file with several names depends on all of them.
+            let may_be_own = match found.is_dir() {
+                true => part.has(path),
+                false => found.nlink() > 1 || part.has_file(path, found.len()),
+            };
+            if may_be_own && !self.has(Fingerprint::of(path, found)) {
                 report.fail(path, CHANGED);
             }
         })
     }
 }
 
-/// What cannot be read is passed over, since the copy names it.
-fn visit_all(tree: &Tree, visit: impl Fn(&Path, &Metadata) + Sync) -> Result<()> {
+/// Linux would otherwise answer with what a server has said up to a minute ago.
+fn look_afresh(path: &Path) -> io::Result<Metadata> {
+    let flags = AtFlags::SYMLINK_NOFOLLOW | AtFlags::STATX_FORCE_SYNC;
+    rustix::fs::statx(CWD, path, flags, StatxFlags::BASIC_STATS)?;
+    path.symlink_metadata()
+}
+
+fn visit_all(
+    tree: &Tree,
+    look: fn(&Path) -> io::Result<Metadata>,
+    visit: impl Fn(&Path, io::Result<Metadata>) + Sync,
+) -> Result<()> {
     // A job lists a directory, or looks at some of its names.
-    let work = |(path, names): (PathBuf, Option<Vec<OsString>>)| {
-        let Ok(dir) = hold(tree, &path) else { return Ok(Vec::new()) };
+    let try_job = |path: &Path, names: Option<Vec<OsString>>| {
+        let dir = hold(tree, path)?;
         let Some(names) = names else {
-            dir.metadata().into_iter().for_each(|found| visit(&path, &found));
-            let names = list(&dir).into_iter().flatten().map(|(name, _)| name);
+            visit(path, look(&dir.join(".")));
+            let names = list(&dir)?.into_iter().map(|(name, _)| name);
             let names = Vec::from_iter(names.filter(|it| it.as_bytes() != Name::HISTORY));
-            return Ok(names.chunks(NAMES_PER_JOB_MAX).map(|it| (path.clone(), Some(it.to_vec()))).collect());
+            return Ok(names.chunks(NAMES_PER_JOB_MAX).map(|it| (path.into(), Some(it.to_vec()))).collect());
         };
         let mut subdirectories = Vec::new();
         for name in names {
-            match dir.join(&name).symlink_metadata() {
+            match look(&dir.join(&name)) {
                 Ok(found) if found.is_dir() => subdirectories.push((path.join(name), None)),
-                Ok(found) => visit(&path.join(name), &found),
-                Err(_) => {}
+                found => visit(&path.join(name), found),
             }
         }
         Ok(subdirectories)
+    };
+    let work = |(path, names): (PathBuf, _)| {
+        Ok(try_job(&path, names).unwrap_or_else(|error| {
+            visit(&path, Err(error));
+            Vec::new()
+        }))
     };
     pool::run(vec![(PathBuf::new(), None)], || Ok(&work))
 }

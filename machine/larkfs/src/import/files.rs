@@ -1,6 +1,7 @@
 //! Comparing and copying anything but directories. A file gets its name only when it is whole and saved.
 
 use std::cell::Cell;
+use std::collections::BTreeMap;
 use std::fs::File;
 use std::os::fd::AsRawFd;
 use std::os::unix::ffi::OsStrExt;
@@ -18,13 +19,13 @@ use larkfs_meta::{Attr, Data, Kind, Refusal};
 use pollster::block_on;
 
 use super::SMALL_BYTES_MAX;
-use super::source::{CHANGED, Original, hold};
-use super::walk::{Dir, Job, Slot, TRIES_MAX, Worker, is_outdated};
-use crate::tree::{Held, Source};
+use super::source::{CHANGED, Fingerprint, Original, hold};
+use super::walk::{Dir, Job, Pass, Slot, TRIES_MAX, Worker, is_outdated};
+use crate::tree::{Held, Source, close};
 
 const BATCH_BYTES_MAX: u64 = 4 * MIB as u64;
-/// By which the source's clock may be behind the cluster's.
-const SKEW_SECONDS_MAX: i64 = 10;
+/// Each step of a file's birth adds a microsecond to the change time of its batch. Any further change takes far longer.
+const BIRTH_NANOS_MAX: i128 = 10_000;
 
 pub fn now() -> Timestamp {
     let time = SystemTime::now().duration_since(UNIX_EPOCH).unwrap_or_default();
@@ -34,7 +35,7 @@ pub fn now() -> Timestamp {
 /// Files of one directory that have been read, and are yet to be sent.
 #[derive(Default)]
 struct Batch {
-    names: Vec<Installment>,
+    names: Vec<(Installment, Fingerprint)>,
     bytes: u64,
     metadata_bytes: usize,
 }
@@ -43,7 +44,7 @@ enum Verdict {
     /// It is in place, or is left to another part or a later job.
     Settled,
     Large,
-    Small(Installment),
+    Small(Installment, Fingerprint),
 }
 
 fn length_of(installment: &Installment) -> u64 {
@@ -81,20 +82,20 @@ impl Worker<'_> {
     ) -> Result<()> {
         let (source, began) = (hold(self.pass.from, &dir.path).context("cannot read it")?, now());
         let inos = slots.iter().filter_map(|it| Some(it.present?.ino));
-        let (versions, mut batch) = (block_on(self.history.versions(Epoch::END, inos))?, Batch::default());
+        let (versions, mut batch) = (self.versions(inos)?, Batch::default());
         for mut slot in slots {
             let present = slot.present.and_then(|it| versions.get(&it.ino));
             match self.judge(dir, &source, &mut slot, present) {
                 Ok(Verdict::Settled) => {}
                 Ok(Verdict::Large) => jobs.push(Job::LargeFile(dir.clone(), slot)),
-                Ok(Verdict::Small(file)) => {
+                Ok(Verdict::Small(file, fingerprint)) => {
                     let (bytes, metadata_bytes) = (length_of(&file), file.metadata_bytes());
                     if batch.bytes + bytes > BATCH_BYTES_MAX
                         || batch.metadata_bytes + metadata_bytes > Install::METADATA_BYTES_MAX
                     {
                         self.send(dir, std::mem::take(&mut batch).names, began, outdated)?;
                     }
-                    batch.names.push(file);
+                    batch.names.push((file, fingerprint));
                     batch.bytes += bytes;
                     batch.metadata_bytes += metadata_bytes;
                 }
@@ -131,7 +132,8 @@ impl Worker<'_> {
         self.clear_for_file(dir, slot)?;
         Ok(match small_inode(&original)? {
             Some(with) => {
-                Verdict::Small(Installment { name: slot.name.clone(), replaces: slot.present, with })
+                let file = Installment { name: slot.name.clone(), replaces: slot.present, with };
+                Verdict::Small(file, Fingerprint::of(&path, &original.found))
             }
             None => Verdict::Large,
         })
@@ -141,33 +143,61 @@ impl Worker<'_> {
     fn send(
         &self,
         dir: &Dir,
-        names: Vec<Installment>,
+        files: Vec<(Installment, Fingerprint)>,
         began: Timestamp,
         outdated: &mut Vec<Installment>,
     ) -> Result<()> {
         let is_fault_of_one = |error: &anyhow::Error| {
             matches!(error.downcast_ref(), Some(ImportError::Refused(Refusal::Invalid | Refusal::XattrsFull)))
         };
-        if names.is_empty() {
+        if files.is_empty() {
             return Ok(());
         }
-        match self.install(dir, names.clone(), began) {
-            Ok(_) => names.iter().for_each(|it| {
-                self.pass.report.advance(1, length_of(it));
-                self.note_copied(&child_path(&dir.path, &it.name), length_of(it))
-            }),
-            Err(error) if is_outdated(&error) => outdated.extend(names),
-            Err(error) if names.len() > 1 && is_fault_of_one(&error) => {
-                names.into_iter().try_for_each(|it| self.send(dir, vec![it], began, outdated))?
+        let names = || files.iter().map(|(it, _)| it);
+        match self.install(dir, names().cloned().collect(), began) {
+            Ok(_) => {
+                for it in names() {
+                    self.pass.report.advance(1, length_of(it));
+                    self.note_copied(&child_path(&dir.path, &it.name), length_of(it));
+                }
+                self.note_batch(dir, &files, began)?
+            }
+            Err(error) if is_outdated(&error) => outdated.extend(names().cloned()),
+            Err(error) if files.len() > 1 && is_fault_of_one(&error) => {
+                files.into_iter().try_for_each(|it| self.send(dir, vec![it], began, outdated))?
             }
             Err(error) => {
                 let &why = error.downcast_ref::<ImportError>().ok_or(Error::NodeGone)?;
-                names
-                    .iter()
-                    .try_for_each(|it| self.note(&child_path(&dir.path, &it.name), Err(why.into())))?
+                names().try_for_each(|it| self.note(&child_path(&dir.path, &it.name), Err(why.into())))?
             }
         }
         Ok(())
+    }
+
+    /// A copy that somebody has already changed or replaced is left out, and so compared by the next run.
+    fn note_batch(&self, dir: &Dir, files: &[(Installment, Fingerprint)], began: Timestamp) -> Result<()> {
+        let first = files.iter().map(|(it, _)| &it.name).min().cloned();
+        let entries =
+            BTreeMap::from_iter(block_on(self.history.list_page(Epoch::END, dir.ino, first))?.items);
+        let ino_of = |it: &Installment| entries.get(&it.name).map(|it| it.ino);
+        let copies = self.versions(files.iter().filter_map(|(it, _)| ino_of(it)))?;
+        let nanos = |it: Timestamp| i128::from(it.seconds) * 1_000_000_000 + i128::from(it.nanos);
+        for (file, original) in files {
+            let copy = ino_of(file).and_then(|it| copies.get(&it)).map(|it| &it.attr);
+            let is_new = |it: &&Attr| (0..BIRTH_NANOS_MAX).contains(&(nanos(it.ctime) - nanos(began)));
+            self.note_same(&child_path(&dir.path, &file.name), *original, copy.filter(is_new));
+        }
+        Ok(())
+    }
+
+    /// For a copy that has the bytes which were read under that fingerprint.
+    fn note_same(&self, path: &Path, original: Fingerprint, copy: Option<&Attr>) {
+        let Pass { census, ledger, report, .. } = self.pass;
+        match copy {
+            _ if !census.has(original) => report.fail(path, CHANGED),
+            Some(copy) if census.has_change_times => ledger.add(original, copy),
+            _ => {}
+        }
     }
 
     pub fn note_copied(&self, path: &Path, bytes: u64) {
@@ -184,12 +214,8 @@ impl Worker<'_> {
         if essence(&wanted.attr) != essence(attr) {
             return Ok(false);
         }
-        // A program can put a file's modification time back, but not its change time.
-        // The copy's also rises as it loses a name, which an import can take before it gets to the others.
-        let has_lost_name = attr.names_version > attr.nlink.into();
-        let is_doubted = self.pass.is_verifying
-            || has_lost_name
-            || wanted.attr.ctime.seconds.saturating_add(SKEW_SECONDS_MAX) >= attr.ctime.seconds;
+        let fingerprint = Fingerprint::of(path, &original.found);
+        let is_doubted = self.pass.is_verifying || !self.pass.ledger.has(fingerprint, attr);
         let source =
             Source { history: &self.history, snapshot: Epoch::END, class: Class::Read, progress: &|_| () };
         let is_same = match attr.kind {
@@ -205,10 +231,11 @@ impl Worker<'_> {
         };
         if is_same && !present.has_attributes_of(wanted) {
             original.check_is_unchanged()?;
-            self.reach(path, attr.ino)?.set_attributes(wanted)?;
+            self.reach_to_change(path, present, wanted)?.set_attributes(wanted)?;
             self.pass.report.summary().attributes_set += 1;
             self.note_mended(path);
         } else if is_same && !self.pass.is_verifying {
+            self.note_same(path, fingerprint, Some(attr));
             self.pass.report.summary().unchanged += 1;
         }
         Ok(is_same)
@@ -246,6 +273,7 @@ impl Worker<'_> {
         };
         original.check_is_unchanged()?;
         let attr = self.name(dir, slot, &with)?;
+        self.note_same(&path, Fingerprint::of(&path, &original.found), Some(&attr));
         self.pass.report.advance(1, size - written.get());
         self.note_copied(&path, if unnamed.is_some() { written.get() } else { size });
         Ok(attr)
@@ -282,7 +310,7 @@ impl Worker<'_> {
         copy.sync_all().context("cannot write it")?;
         let kept = File::open(format!("/proc/self/fd/{}", copy.as_raw_fd()))?;
         // A file that is still open for writing would be marked as unfinished if this machine died.
-        drop(copy);
+        close(copy).context("cannot write it")?;
         Held::of(&kept)?.set_attributes(&original.version).map(|()| kept)
     }
 }

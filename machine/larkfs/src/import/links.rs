@@ -3,7 +3,6 @@
 
 use std::collections::BTreeMap;
 use std::fs::Metadata;
-use std::os::unix::fs::MetadataExt;
 use std::sync::{Arc, Mutex, PoisonError};
 
 use anyhow::{Result, ensure};
@@ -11,19 +10,18 @@ use larkfs_history::child_path;
 use larkfs_import::Replacer;
 use larkfs_meta::{Attr, Name};
 
-use super::source::{CHANGED, Original, hold};
+use super::source::{CHANGED, Identity, Original, hold};
 use super::walk::{Dir, Job, Slot, Worker};
 
 type Names = Vec<(Arc<Dir>, Name)>;
 
-/// By device and inode.
 #[derive(Default)]
-pub struct LinkedFiles(Mutex<BTreeMap<(u64, u64), Names>>);
+pub struct LinkedFiles(Mutex<BTreeMap<Identity, Names>>);
 
 impl LinkedFiles {
     pub fn add(&self, found: &Metadata, dir: &Arc<Dir>, name: &Name) {
         let mut files = self.0.lock().unwrap_or_else(PoisonError::into_inner);
-        files.entry((found.dev(), found.ino())).or_default().push((dir.clone(), name.clone()));
+        files.entry(Identity::of(found)).or_default().push((dir.clone(), name.clone()));
     }
 
     pub fn take_jobs(&self) -> Vec<Job> {
@@ -46,6 +44,10 @@ impl Worker<'_> {
         }
         let settle = || {
             let original = self.open_original(hold(self.pass.from, &paths[0]))?;
+            ensure!(
+                names.len() as u64 <= Identity::of(&original.found).name_count,
+                "the source shows other files just like it under its inode number: import each subvolume by itself"
+            );
             let slots =
                 names.iter().map(|(dir, name)| self.look_up(dir, name)).collect::<Result<Vec<_>>>()?;
             let (attr, done) = self.provide_file(names, &slots, &original)?;
@@ -90,7 +92,8 @@ impl Worker<'_> {
     fn link(&self, dir: &Dir, slot: Slot, original: &Original, target: Attr) -> Result<()> {
         let path = child_path(&dir.path, &slot.name);
         self.pass.report.advance(1, target.size);
-        ensure!(hold(self.pass.from, &path)?.metadata()?.ino() == original.found.ino(), CHANGED);
+        let found = hold(self.pass.from, &path)?.metadata()?;
+        ensure!(Identity::of(&found) == Identity::of(&original.found), CHANGED);
         if slot.present.is_none_or(|it| it.ino != target.ino) {
             self.name(dir, slot, &Replacer::Link(Box::new(target)))?;
             self.note_copied(&path, 0);

@@ -2,6 +2,7 @@
 
 use std::ffi::OsStr;
 use std::fs::{self, File, Metadata};
+use std::hash::{BuildHasher, BuildHasherDefault, DefaultHasher, Hash};
 use std::io::{self, Read};
 use std::ops::Range;
 use std::os::unix::ffi::{OsStrExt, OsStringExt};
@@ -11,10 +12,10 @@ use std::path::Path;
 use anyhow::{Context, Result, ensure};
 use larkfs_base::{Bytes, Ino, Timestamp};
 use larkfs_history::Version;
-use larkfs_meta::{ACCESS_ACL, Attr, DEFAULT_ACL, Kind, Xattrs};
+use larkfs_meta::{Attr, Kind, Xattrs};
 use rustix::fs::{FileType, SeekFrom};
 
-use crate::tree::{Held, LABEL_XATTR, Tree};
+use crate::tree::{Held, Tree, is_portable};
 
 pub const CHANGED: &str = "it has changed during the import";
 const CHUNK_BYTES: u64 = 4 << 20;
@@ -29,11 +30,56 @@ pub struct Original {
 }
 
 pub fn hold(tree: &Tree, path: &Path) -> io::Result<Held> {
-    Held::open(&tree.place(path)?)
+    let place = tree.place(path)?;
+    match Held::open_directory(&place) {
+        Err(error) if error.kind() == io::ErrorKind::NotADirectory => Held::open(&place),
+        held => held,
+    }
 }
 
-pub fn change_time(found: &Metadata) -> Timestamp {
+fn change_time(found: &Metadata) -> Timestamp {
     Timestamp { seconds: found.ctime(), nanos: found.ctime_nsec() as u32 }
+}
+
+/// The same in every run of one program, on every machine.
+pub fn hash(value: impl Hash) -> u64 {
+    BuildHasherDefault::<DefaultHasher>::new().hash_one(value)
+}
+
+/// Which inode has a path, and in which state. A program can put a file's modification time back, but not its change time.
+/// No two times are ever put in order, so no clock need be right. The device is left out, since a new mount renumbers it.
+#[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord, Hash)]
+pub struct Fingerprint(u64);
+
+impl Fingerprint {
+    pub fn of(path: &Path, found: &Metadata) -> Fingerprint {
+        Fingerprint(hash((path.as_os_str().as_bytes(), found.ino(), state_of(found))))
+    }
+}
+
+fn state_of(found: &Metadata) -> impl Hash + Eq + use<> {
+    (found.ctime(), found.ctime_nsec(), found.mtime(), found.mtime_nsec(), found.len())
+}
+
+/// Equal for the names of one file. Its number is not enough: a server may show several file systems as one, as NFS does with
+/// the subvolumes of btrfs.
+#[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
+pub struct Identity {
+    device: u64,
+    ino: u64,
+    state: u64,
+    pub name_count: u64,
+}
+
+impl Identity {
+    pub fn of(found: &Metadata) -> Identity {
+        Identity {
+            device: found.dev(),
+            ino: found.ino(),
+            state: hash(state_of(found)),
+            name_count: found.nlink(),
+        }
+    }
 }
 
 impl Original {
@@ -71,8 +117,7 @@ impl Original {
 
     /// Fails unless all that has been read of it is of one version.
     pub fn check_is_unchanged(&self) -> Result<()> {
-        let essence = |it: &Metadata| (change_time(it), it.mtime(), it.mtime_nsec(), it.len());
-        let is_unchanged = essence(&self.held.metadata()?) == essence(&self.found);
+        let is_unchanged = state_of(&self.held.metadata()?) == state_of(&self.found);
         ensure!(is_unchanged || larkfs_base::planted("imports-miss-changes"), CHANGED);
         Ok(())
     }
@@ -141,11 +186,9 @@ fn read_xattrs(held: &Path) -> io::Result<(Xattrs, bool)> {
         Err(error) if error.kind() == io::ErrorKind::Unsupported => Vec::new(),
         listed => listed?.collect(),
     };
-    let is_foreign = |name: &OsStr| {
-        name.as_bytes().starts_with(b"system.") && ![ACCESS_ACL, DEFAULT_ACL].contains(&name.as_bytes())
-    };
+    let is_foreign = |name: &OsStr| name.as_bytes().starts_with(b"system.") && !is_portable(name.as_bytes());
     let mut xattrs = Xattrs::new();
-    for name in names.iter().filter(|it| !is_foreign(it) && *it != LABEL_XATTR) {
+    for name in names.iter().filter(|it| is_portable(it.as_bytes())) {
         xattrs.extend(
             xattr::get_deref(held, name)?.map(|value| (name.as_bytes().to_vec().into(), value.into())),
         );

@@ -2,8 +2,9 @@
 
 use std::cell::{Cell, RefCell};
 use std::collections::BTreeMap;
+use std::fs::Permissions;
 use std::os::unix::ffi::OsStrExt;
-use std::os::unix::fs::MetadataExt;
+use std::os::unix::fs::{MetadataExt, PermissionsExt};
 use std::path::{Path, PathBuf};
 use std::sync::Arc;
 
@@ -11,18 +12,19 @@ use anyhow::{Context, Result, bail, ensure};
 use larkfs_base::{Epoch, Ino, ShardId, Timestamp};
 use larkfs_history::{History, Version, child_path};
 use larkfs_import::{ImportError, Install, Installment, Replacer, WholeInode};
-use larkfs_meta::{Attr, Entry, Kind, Name, Refusal};
+use larkfs_meta::{ACCESS_ACL, Attr, Entry, Kind, Name, Refusal};
 use pollster::block_on;
 
 use super::census::Census;
 use super::channel::Channel;
 use super::files::now;
+use super::ledger::Ledger;
 use super::links::LinkedFiles;
 use super::report::Report;
-use super::source::{CHANGED, Original, hold, list};
+use super::source::{CHANGED, Fingerprint, Original, hold, list};
 use super::{Options, pool};
 use crate::history_channel;
-use crate::tree::{Held, Tree};
+use crate::tree::{Held, Tree, is_portable};
 
 pub const MISMATCH: &str = "it differed when it was read back, so it was imported again";
 /// Of a name that somebody else keeps changing in the destination.
@@ -33,6 +35,7 @@ pub struct Pass<'a> {
     pub to: &'a Tree,
     pub options: &'a Options,
     pub census: &'a Census,
+    pub ledger: &'a Ledger,
     pub report: &'a Report,
     /// It then compares all bytes, and any difference is a failure.
     pub is_verifying: bool,
@@ -155,8 +158,25 @@ impl Worker<'_> {
     }
 
     pub fn version(&self, ino: Ino) -> Result<Version> {
-        block_on(self.history.version(Epoch::END, ino))?
-            .context("it has just been removed from the destination")
+        self.versions([ino])?.remove(&ino).context("it has just been removed from the destination")
+    }
+
+    pub fn versions(&self, inos: impl IntoIterator<Item = Ino>) -> Result<BTreeMap<Ino, Version>> {
+        let mut versions = block_on(self.history.versions(Epoch::END, inos))?;
+        versions.values_mut().for_each(|it| it.xattrs.retain(|name, _| is_portable(name)));
+        Ok(versions)
+    }
+
+    /// Owners, ACL and mode are set by a call each. In between, the inode is closed to all but its owner, since a mixture of old
+    /// and new could admit somebody whom neither does.
+    pub fn reach_to_change(&self, path: &Path, present: &Version, like: &Version) -> Result<Held> {
+        let held = self.reach(path, present.attr.ino)?;
+        let rights = |it: &Version| (it.attr.uid, it.attr.gid, it.xattrs.get(ACCESS_ACL).cloned());
+        if present.attr.kind != Kind::Symlink && rights(present) != rights(like) {
+            let mode = Permissions::from_mode((present.attr.mode & like.attr.mode & 0o700).into());
+            std::fs::set_permissions(&*held, mode).context("cannot set its mode")?;
+        }
+        Ok(held)
     }
 
     /// An inode of the destination, by way of the mount.
@@ -183,13 +203,21 @@ impl Worker<'_> {
         provide: impl FnOnce(&Version) -> Result<Version>,
         jobs: &mut Vec<Job>,
     ) -> Result<()> {
-        let Pass { from, options, report, .. } = self.pass;
+        let Pass { from, options, census, report, .. } = self.pass;
         let original = self.open_original(hold(from, &path))?;
         ensure!(original.found.is_dir(), CHANGED);
         let (names, like) = (list(&original.held).context("cannot list it")?, &original.version);
         let (present, is_own) = (provide(like)?, options.part.has(&path));
         let dir =
             Arc::new(Dir { path, ino: present.attr.ino, atime: like.attr.atime, mtime: like.attr.mtime });
+        // Every part does this, since each fills the directory.
+        let rights = |it: &Attr| (it.mode, it.uid, it.gid);
+        if rights(&present.attr) != rights(&like.attr) || present.xattrs != like.xattrs {
+            self.reach_to_change(&dir.path, &present, like)?.set_all_but_times(like)?;
+            report.summary().attributes_set += 1;
+            self.note_mended(&dir.path);
+        }
+        let is_empty = names.is_empty();
         let mut entries = match present.attr.size {
             0 => BTreeMap::new(),
             _ => BTreeMap::from_iter(block_on(self.history.list(Epoch::END, dir.ino))?),
@@ -214,16 +242,12 @@ impl Worker<'_> {
         } else if options.deletes && !entries.is_empty() {
             // A listing that has overlapped a rename may lack a name.
             original.check_is_unchanged()?;
+            // A file system that was mounted here may have gone.
+            ensure!(!is_empty || census.has(Fingerprint::of(&dir.path, &original.found)), CHANGED);
             entries.keys().for_each(|name| self.note_mended(&child_path(&dir.path, name)));
             self.remove(&dir, entries.into_iter().collect())?;
         } else if !self.pass.is_verifying {
             report.summary().extra_names += entries.len() as u64;
-        }
-        let rights = |it: &Attr| (it.mode, it.uid, it.gid);
-        if rights(&present.attr) != rights(&like.attr) || present.xattrs != like.xattrs {
-            self.reach(&dir.path, dir.ino)?.set_all_but_times(like)?;
-            report.summary().attributes_set += 1;
-            self.note_mended(&dir.path);
         }
         // That spares most small directories a change for their times alone.
         if let [Job::Files(_, slots)] = &mut jobs[..] {

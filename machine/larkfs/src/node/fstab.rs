@@ -12,10 +12,11 @@ use std::path::{Path, PathBuf};
 
 use anyhow::{Result, bail};
 
+const FSTAB: &str = "/etc/fstab";
 const MOUNTS: &str = "/proc/self/mounts";
 
 pub fn ensure_disk_is_mounted(data: &Path, config: Option<&Path>) -> Result<()> {
-    for table in [Some("/etc/fstab".into()), config.map(own_table)].into_iter().flatten() {
+    for table in [Some(FSTAB.into()), config.map(own_table)].into_iter().flatten() {
         if let (Ok(fstab), Ok(mounts)) = (read(&table), read(MOUNTS.as_ref()))
             && let Some(missing) = missing_mount(data, &fstab, &mounts)
         {
@@ -82,12 +83,25 @@ fn read(table: &Path) -> io::Result<String> {
     Ok(String::from_utf8_lossy(&fs::read(table)?).into_owned())
 }
 
+/// The mount points of `/etc/fstab` on which nothing is mounted.
+pub fn absent_mounts() -> Vec<PathBuf> {
+    match (read(FSTAB.as_ref()), read(MOUNTS.as_ref())) {
+        (Ok(fstab), Ok(mounts)) => missing_mounts(&fstab, &mounts).collect(),
+        _ => Vec::new(),
+    }
+}
+
 /// A mount point at or above `data` that is in `fstab`, but not in `mounts`.
 fn missing_mount(data: &Path, fstab: &str, mounts: &str) -> Option<PathBuf> {
-    let (data, expected) = (resolve(data)?, mount_points(fstab).filter_map(|path| resolve(&path)));
+    let data = resolve(data)?;
+    missing_mounts(fstab, mounts).find(|path| data.starts_with(path))
+}
+
+fn missing_mounts(fstab: &str, mounts: &str) -> impl Iterator<Item = PathBuf> {
     // The root is always mounted, but in a `chroot` the kernel may not list it.
-    let mut above_data = expected.filter(|path| data.starts_with(path) && path.parent().is_some());
-    above_data.find(|path| mount_points(mounts).all(|mounted| mounted != *path))
+    let expected =
+        mount_points(fstab).filter_map(|path| resolve(&path)).filter(|path| path.parent().is_some());
+    expected.filter(|path| mount_points(mounts).all(|mounted| mounted != *path))
 }
 
 /// Follows the links in as much of `path` as exists. A data directory may be new, and a mount point may go with its disk.

@@ -118,6 +118,23 @@ fn an_import_equals_its_source_and_a_further_one_copies_only_what_has_changed() 
 }
 
 #[test]
+fn a_further_run_opens_no_file_that_is_unchanged() {
+    with_source(3, |cluster, source| {
+        let dest = cluster.mounts()[0].join("in");
+        shell(
+            source,
+            "echo a > inline; head -c 70000 /dev/urandom > batched; head -c 2M /dev/urandom > large",
+        );
+        import(source, &dest, &[], 0);
+        let gates = ["inline", "batched", "large"].map(|it| Gate::shut(&source.join(it)));
+        for _ in 0..2 {
+            assert_eq!(import(source, &dest, &[], 0)["unchanged"], 3);
+            assert!(gates.iter().all(|it| it.control(libc::F_GETLEASE, 0) == libc::F_WRLCK));
+        }
+    });
+}
+
+#[test]
 fn reading_back_finds_a_change_that_has_left_size_and_time_alone() {
     with_source(3, |cluster, source| {
         let dest = cluster.mounts()[0].join("in");
