@@ -21,7 +21,7 @@ Changes of an existing inode's owner or mode, and `rmdir`, go through the mount,
 
 ## Knowing that two trees are equal
 - **Size and time are not enough.** The manual used to say `rsync -I`, since a file that has lost data keeps both. So each shard is asked once whether it suspects a loss.
-  At first, bytes were compared if the source's change time was later than the copy's. That missed changes in five ways, and a ledger of states that were found equal has [replaced it](bugs/N643-N652-N781-N782-an-import-trusted-the-order-of-times.md).
+  At first, bytes were compared if the source's change time was later than the copy's. That missed changes in five ways, and a ledger of states that were found equal has [replaced it](bugs/N643-N652-N732-N781-an-import-trusted-the-order-of-times.md).
 - **Hard links need no shared table.** A first walk counts each inode's names within the source. A backup's files all have several links, but mostly one name in a generation, and must still go in batches. That takes 8 bytes for each such name.
   One part has all the names of a file. A copy is kept only if its link count equals the number of those names that lead to it, which also parts files that the source has parted.
 - **Parts go by a hash of the directory's path,** or of the file's if it is large. Sharing out a listing by position would spread a huge directory, but two machines can see different listings, and would both skip a file that has not changed.

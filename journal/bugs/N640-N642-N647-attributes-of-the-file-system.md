@@ -13,7 +13,7 @@ It would likewise have tried to remove `system.nfs4_acl`, or the compression tha
 
 ## Fix
 One function, `is_portable` in `tree.rs`, says which names are copied, compared or removed, by backup, restore and import, on both sides: the two ACLs, and `user.`, `trusted.` and `security.` without SELinux's label and XFS's two.
-What earlier imports have planted stays in the cluster, and is passed over. The next backup [builds on no earlier one](N641-N653-N780-a-backup-was-not-read-back.md).
+What earlier imports have planted stays in the cluster, and is passed over. The next backup [builds on no earlier one](N641-N653-N736-N780-a-backup-was-not-read-back.md).
 
 **Not chosen:** removing the planted names at the next import. Clusters that never import again would still need the rule, and the mount cannot have made them, so nothing else needs cleaning.
 

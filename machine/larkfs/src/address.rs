@@ -83,9 +83,14 @@ pub fn look_up(
     seeds
 }
 
+pub fn ensure_has_port(listen: SocketAddr) -> Result<()> {
+    ensure!(listen.port() != 0, "--listen needs a port that other nodes can be told, such as 274");
+    Ok(())
+}
+
 /// For `--listen 0.0.0.0:PORT`, the address from which this machine reaches a seed, or else the world.
 pub fn advertised(listen: SocketAddr, seeds: &[SocketAddr]) -> Result<SocketAddr> {
-    ensure!(listen.port() != 0, "--listen needs a port that other nodes can be told, such as 274");
+    ensure_has_port(listen)?;
     if !listen.ip().is_unspecified() {
         return Ok(listen);
     }

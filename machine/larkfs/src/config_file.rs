@@ -95,9 +95,9 @@ fn add_flag(flags: &mut Vec<OsString>, line: &str, invoked: &Command, given: &Ar
         );
         return Ok(());
     };
+    // In doubt a node joins, since `new` alone could found a second cluster.
     let is_overridden = match option.get_id().as_str() {
         "new" => is_given("new") || is_given("join"),
-        "join" => is_given("join") || given.get_one("new") == Some(&true),
         id => is_given(id),
     };
     let (value, switch) = (value(rest)?, OsString::from(format!("--{name}")));

@@ -15,6 +15,7 @@ use serde::Serialize;
 
 pub use self::network::test_paths;
 use crate::commands::Exit;
+use crate::node::needs::{self, Need};
 use crate::options::NodeOptions;
 use crate::{address, key_file};
 
@@ -44,7 +45,7 @@ enum Grade {
 }
 
 /// The fields' names are what `--json` prints.
-#[derive(Serialize)]
+#[derive(PartialEq, Serialize)]
 struct Finding {
     grade: Grade,
     subject: &'static str,
@@ -55,8 +56,16 @@ struct Finding {
 struct Findings(Vec<Finding>);
 
 impl Findings {
+    /// A test that goes further may fail just as one of the node's needs has.
     fn add(&mut self, grade: Grade, subject: &'static str, text: impl Display) {
-        self.0.push(Finding { grade, subject, text: format!("{text:#}") });
+        let finding = Finding { grade, subject, text: format!("{text:#}") };
+        if !self.0.contains(&finding) {
+            self.0.push(finding);
+        }
+    }
+
+    fn has_failed(&self, subject: &str) -> bool {
+        self.0.iter().any(|it| (it.grade, it.subject) == (Grade::Failure, subject))
     }
 
     /// Notes only a failure.
@@ -68,6 +77,9 @@ impl Findings {
 impl Doctor {
     pub fn run(&self) -> Result<Exit> {
         let mut findings = Findings::default();
+        for Need { subject, check } in needs::ALL {
+            findings.require(subject, check(&self.node));
+        }
         check_kernel(&mut findings);
         check_machine(&mut findings);
         let keys = findings.require("key", key_file::read(&self.node.key_file));

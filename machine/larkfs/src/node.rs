@@ -8,6 +8,7 @@ mod disk_watch;
 pub mod fstab;
 pub mod home;
 mod inbox;
+pub mod needs;
 pub mod port;
 mod pulse;
 mod readiness;
@@ -32,7 +33,7 @@ use larkfs_runtime::{Baton, memory};
 use rustix::process::{Resource, Rlimit, getrlimit, setrlimit};
 
 pub use self::home::NotAtHome;
-use self::inbox::{Inbox, News, Post};
+use self::inbox::{Inbox, News, Post, Reloads};
 use self::readiness::Readiness;
 use self::site::Site;
 pub use self::successor::Predecessor;
@@ -59,6 +60,7 @@ struct Parts {
 }
 
 pub fn run(options: NodeOptions) -> Result<()> {
+    let reloads = Reloads::catch()?;
     prepare_process();
     larkfs_stripe::self_test()?;
     if let Some(predecessor) = &options.could_replace {
@@ -67,7 +69,7 @@ pub fn run(options: NodeOptions) -> Result<()> {
     let readiness = Readiness::start(options.boot_wait)?;
     let Site { mount, disk, network, threads, address, mut address_watch, http, listener, config } =
         Site::claim(&options)?;
-    let (mut inbox, post) = Inbox::new(listener)?;
+    let (mut inbox, post) = Inbox::new(listener, reloads)?;
 
     let (source, network) = (disk.path().to_string_lossy().into_owned(), Arc::new(network));
     larkfs_runtime::tell_caller_of_panic(network.clone());

@@ -211,11 +211,11 @@ impl Nudge {
 
 impl Baton<()> {
     /// Starts an executor, and the thread that runs it at its deadlines.
-    pub fn start(machine: impl FnOnce(Nudge) -> Rc<dyn Machine> + Send) -> io::Result<Baton<()>> {
+    pub fn start(machine: impl FnOnce(Nudge) -> io::Result<Rc<dyn Machine>> + Send) -> io::Result<Baton<()>> {
         let alarm = Arc::new(Alarm::new()?);
         let core = Arc::new(Core { logic: OnceLock::new(), alarm: alarm.clone(), notes: Mutex::default() });
         let nudge = Nudge(Arc::downgrade(&core));
-        let executor = Confined(Executor::new(machine(nudge.clone()), fastrand::u64(..)));
+        let executor = Confined(Executor::new(machine(nudge.clone())?, fastrand::u64(..)));
         core.logic.get_or_init(|| Lock::new(Logic { executor, alarm_at: None }));
         thread::Builder::new().name("alarm".into()).spawn(move || {
             hasten_this_thread();
@@ -344,7 +344,7 @@ mod tests {
 
     #[test]
     fn every_note_is_dealt_with_in_its_order_though_nobody_takes_the_baton_again() {
-        let baton = Baton::start(|_| Rc::new(OnlyAClock)).unwrap();
+        let baton = Baton::start(|_| Ok(Rc::new(OnlyAClock))).unwrap();
         thread::scope(|scope| {
             for _ in 0..4 {
                 scope.spawn(|| {

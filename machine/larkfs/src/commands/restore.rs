@@ -2,12 +2,10 @@
 
 mod mounted;
 
-use std::cell::RefCell;
 use std::os::unix::ffi::OsStrExt;
 use std::path::Path;
 
 use anyhow::{Context, Result, bail, ensure};
-use futures::lock::Mutex;
 use larkfs_base::Epoch;
 use larkfs_history::{Error, History, Restore, Trail};
 use larkfs_host::Class;
@@ -148,8 +146,8 @@ pub async fn restore(path: &Path, from: Option<String>, json: bool) -> Result<Ex
     let source = Source { history: &history, snapshot, class: Class::Read, progress: &progress };
     let tree = Tree::open(&mount.dir)?;
     let run = async |undo| {
-        let (restored, firsts) = (RefCell::default(), Mutex::default());
-        let mount = Mounted { source, undo, tree, mount, restored, firsts };
+        let (restored, firsts, mended) = Default::default();
+        let mount = Mounted { source, undo, tree, mount, restored, firsts, mended };
         Restore::new(&history, snapshot, &mount).run(trail).await?;
         let undo = history.overview(false).await?.catalog.snapshots.remove(&undo).map(|it| it.name);
         Ok(Restored { snapshot: name.clone(), undo, ..mount.restored.take() })

@@ -12,7 +12,6 @@ use larkfs_runtime::is_copied_on_write;
 use larkfs_runtime::{DataDirectory, DirectoryError};
 
 use super::{Findings, Grade};
-use crate::node::{fstab, home};
 use crate::options::NodeOptions;
 use crate::units::size;
 
@@ -28,7 +27,9 @@ pub enum Tenancy {
 }
 
 pub(super) fn check(options: &NodeOptions, findings: &mut Findings) -> Tenancy {
-    let tenancy = findings.require("data", enter(options)).unwrap_or(Tenancy::Unusable);
+    // To enter it would make the directory, where its disk belongs.
+    let entered = if findings.has_failed("data") { None } else { findings.require("data", enter(options)) };
+    let tenancy = entered.unwrap_or(Tenancy::Unusable);
     let shown = options.data.display();
     match &tenancy {
         Tenancy::Node => findings.add(Grade::Ok, "data", format!("a node is running in {shown}")),
@@ -45,7 +46,6 @@ pub(super) fn check(options: &NodeOptions, findings: &mut Findings) -> Tenancy {
 }
 
 fn enter(options: &NodeOptions) -> Result<Tenancy> {
-    fstab::ensure_disk_is_mounted(&options.data, options.config.as_deref())?;
     let disk = match DataDirectory::open(&options.data) {
         Err(DirectoryError::InUse) => return Ok(Tenancy::Node),
         opened => {
@@ -54,7 +54,6 @@ fn enter(options: &NodeOptions) -> Result<Tenancy> {
     };
     larkfs_upgrade::check_format(&disk)?;
     larkfs_upgrade::check_identity(&disk)?;
-    home::check(&disk)?;
     Ok(Tenancy::Doctor(disk))
 }
 

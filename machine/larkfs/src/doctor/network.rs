@@ -62,6 +62,9 @@ pub(super) fn check(
     peers.extend(known.iter().step_by(known.len().div_ceil(PEERS_MAX).max(1)));
     peers.truncate(PEERS_MAX.max(named.len()));
 
+    if let (Some(at), Tenancy::Doctor(disk)) = (options.http, tenancy) {
+        findings.require("http", port::bind_http(at, larkfs_node::remembered_cluster(disk).is_some()));
+    }
     let tested = match tenancy {
         Tenancy::Node => control::ask(&options.data, &Request::TestPaths(peers.clone()))
             .map(|(own, tests)| Tested { own, tests, foreign: Vec::new() }),
@@ -79,7 +82,7 @@ pub(super) fn check(
             "address",
             format!("no other machine can reach {own}: correct --listen"),
         );
-    } else {
+    } else if !findings.has_failed("address") {
         findings.add(Grade::Ok, "address", format!("the others know this node as {own}"));
     }
 

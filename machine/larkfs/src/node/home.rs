@@ -6,7 +6,7 @@
 //! So a note in the directory says where it is at home. Each line is a kind of id, a space, and an id of that kind.
 
 use std::fs;
-use std::io;
+use std::io::{self, Read};
 use std::os::unix::fs::MetadataExt;
 use std::path::{Path, PathBuf};
 use std::time::UNIX_EPOCH;
@@ -41,26 +41,26 @@ pub struct NotAtHome {
     note: PathBuf,
 }
 
-pub fn check(disk: &DataDirectory) -> Result<(), NotAtHome> {
-    let Some(noted) = read_note(disk) else { return Ok(()) };
-    let evidence = if is_other_machine(&noted, &describe(disk.path())) {
+pub fn check(data: &Path) -> Result<(), NotAtHome> {
+    let (Some(noted), Ok(data)) = (read_note(data), data.canonicalize()) else { return Ok(()) };
+    let evidence = if is_other_machine(&noted, &describe(&data)) {
         "the data directory was last used on another machine".into()
-    } else if let Some(original) = original(&noted, disk.path()) {
+    } else if let Some(original) = original(&noted, &data) {
         format!("the node last ran in {original}, which still has a copy of this data directory")
     } else {
         return Ok(());
     };
-    Err(NotAtHome { evidence, note: disk.path().join(NOTE) })
+    Err(NotAtHome { evidence, note: data.join(NOTE) })
 }
 
 pub fn has_joined(disk: &DataDirectory) -> bool {
-    read_note(disk).is_some()
+    read_note(disk.path()).is_some()
 }
 
 /// Call this once the node has joined: a directory that has files but no identity is refused.
 pub fn note(disk: &DataDirectory) -> io::Result<()> {
     let own = describe(disk.path());
-    if read_note(disk).as_ref() == Some(&own) {
+    if read_note(disk.path()).as_ref() == Some(&own) {
         return Ok(());
     }
     let draft = disk.open(DRAFT)?;
@@ -137,12 +137,8 @@ fn read_id(path: impl AsRef<Path>) -> Option<String> {
     Some(fs::read_to_string(path).ok()?.trim().to_owned()).filter(|id| !id.is_empty())
 }
 
-fn read_note(disk: &DataDirectory) -> Option<String> {
-    disk.list().ok()?.iter().find(|name| *name == NOTE)?;
-    let file = disk.open(NOTE).ok()?;
-    let mut bytes = vec![0; file.size().ok()?.min(NOTE_BYTES_MAX) as usize];
-    file.read_at(0, &mut bytes).ok()?;
-    String::from_utf8(bytes).ok()
+fn read_note(data: &Path) -> Option<String> {
+    io::read_to_string(fs::File::open(data.join(NOTE)).ok()?.take(NOTE_BYTES_MAX)).ok()
 }
 
 #[cfg(test)]

@@ -57,11 +57,27 @@ impl Post {
     }
 }
 
+/// SIGHUP, which would end the process if it were not caught. Catch it before the key is first read, so that none is missed.
+pub struct Reloads(UnixStream);
+
+impl Reloads {
+    pub fn catch() -> io::Result<Reloads> {
+        catch(&[SIGHUP]).map(Reloads)
+    }
+
+    /// An `exec` undoes the catching, but not this. Unlike a blocked signal, it also suits an earlier release as the successor.
+    #[expect(unsafe_code, reason = "neither signal-hook nor rustix can ignore a signal")]
+    pub fn ignore() {
+        // SAFETY: no code runs for a signal that is ignored.
+        unsafe { libc::signal(SIGHUP, libc::SIG_IGN) };
+    }
+}
+
 impl Inbox {
-    pub fn new(listener: Option<Listener>) -> io::Result<(Inbox, Post)> {
+    pub fn new(listener: Option<Listener>, Reloads(reload): Reloads) -> io::Result<(Inbox, Post)> {
         let expects_successor = Arc::default();
         signal_hook::flag::register(SIGUSR2, Arc::clone(&expects_successor))?;
-        let (terminate, reload) = (catch(&[SIGTERM, SIGINT, SIGUSR2])?, catch(&[SIGHUP])?);
+        let terminate = catch(&[SIGTERM, SIGINT, SIGUSR2])?;
         let (bell, ringer) = UnixStream::pair()?;
         bell.set_nonblocking(true)?;
         let (sender, posted) = mpsc::channel();

@@ -8,7 +8,7 @@ use std::net::{SocketAddr, TcpListener, UdpSocket};
 use std::thread;
 use std::time::Duration;
 
-use anyhow::{Result, anyhow};
+use anyhow::{Context, Result, anyhow};
 use larkfs_net::{Keys, Network, Threads};
 
 /// The last process may not have closed its sockets yet.
@@ -40,7 +40,22 @@ pub fn bind(
             free_port(listen).and_then(&mut bind)
         };
     }
-    let bound = bound.map_err(|error| match error.kind() {
+    let bound = bound.map_err(|error| explain(error, listen))?;
+    if advertised.port() != listen.port() {
+        tracing::warn!(
+            "something else uses the port of {listen}, so this node listens on {advertised} until its next start"
+        );
+    }
+    Ok(bound)
+}
+
+/// Whether the machine has the address. It leaves the port alone, which a node may be about to take.
+pub fn check_address(listen: SocketAddr) -> Result<()> {
+    free_port(listen).map(drop).map_err(|error| explain(error, listen))
+}
+
+fn explain(error: io::Error, listen: SocketAddr) -> anyhow::Error {
+    match error.kind() {
         ErrorKind::AddrInUse => {
             anyhow!("the port of {listen} is in use: stop what uses it, or --listen on another")
         }
@@ -48,13 +63,23 @@ pub fn bind(
             anyhow!("{} is not an address of this machine: correct --listen", listen.ip())
         }
         _ => anyhow!("cannot listen on {listen}: {error}"),
-    })?;
-    if advertised.port() != listen.port() {
-        tracing::warn!(
-            "something else uses the port of {listen}, so this node listens on {advertised} until its next start"
-        );
     }
-    Ok(bound)
+}
+
+/// As [`check_address`].
+pub fn check_http_address(at: SocketAddr) -> Result<()> {
+    free_port(at).map(drop).with_context(|| format!("cannot serve --http on {at}"))
+}
+
+pub fn bind_http(at: SocketAddr, is_member: bool) -> Result<Option<TcpListener>> {
+    match TcpListener::bind(at) {
+        // A port that is taken or reserved must not keep a member from its cluster.
+        Err(error) if is_member => {
+            tracing::warn!(%error, "cannot have the port of {at}, so this node does without --http");
+            Ok(None)
+        }
+        bound => bound.map(Some).with_context(|| format!("cannot serve --http on {at}")),
+    }
 }
 
 pub fn is_free(listen: SocketAddr) -> bool {

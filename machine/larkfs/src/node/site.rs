@@ -1,7 +1,6 @@
 //! All that a node needs of its machine. Whatever an operator can have got wrong fails here, with a
 //! message that says what to do, before anything stored is touched.
 
-use std::io::ErrorKind;
 use std::net::{SocketAddr, TcpListener};
 
 use anyhow::{Context, Result};
@@ -10,7 +9,7 @@ use larkfs_net::{Network, Threads};
 use larkfs_node::{Config, Lodging};
 use larkfs_runtime::DataDirectory;
 
-use super::{fstab, home, port};
+use super::{fstab, home, needs, port};
 use crate::control::Listener;
 use crate::options::NodeOptions;
 use crate::{address, key_file};
@@ -30,18 +29,17 @@ pub struct Site {
 
 impl Site {
     pub fn claim(options: &NodeOptions) -> Result<Site> {
+        needs::ensure_all(options)?;
         let keys = key_file::read(&options.key_file)?;
-        fstab::ensure_disk_is_mounted(&options.data, options.config.as_deref())?;
         let shown = options.data.display();
         let disk = DataDirectory::open(&options.data)
             .with_context(|| format!("cannot use the data directory {shown}"))?;
 
         larkfs_upgrade::check_format(&disk)?;
-        home::check(&disk)?;
         let is_member = disk.list().is_ok_and(|files| !files.is_empty());
         let seeds = address::seeds(&options.join, options.listen, is_member)?;
         // With no name server, the default route may leave by another interface than the cluster is on.
-        let landmarks = if seeds.is_empty() { larkfs_node::remembered_peers(&disk) } else { seeds.clone() };
+        let landmarks = [seeds.clone(), larkfs_node::remembered_peers(&disk)].concat();
         let mut address = address::advertised(options.listen, &landmarks)?;
         match address::check_seeds(&seeds, &keys) {
             // Anybody can send a refusal, and a member has the peers that it remembers.
@@ -51,16 +49,8 @@ impl Site {
         let address_watch = address::Watch::new(options.listen, address, &landmarks);
         let (network, threads) = port::bind(options.listen, &mut address, &keys, is_member)?;
         larkfs_upgrade::format_of(&disk).into_iter().for_each(|format| network.raise_level(format.level()));
-        let bind_http = |at| match TcpListener::bind(at) {
-            Err(error) if is_member && error.kind() == ErrorKind::AddrInUse => {
-                tracing::warn!("something else uses the port of {at}, so this node does without --http");
-                Ok(None)
-            }
-            bound => bound.map(Some).with_context(|| format!("cannot serve --http on {at}")),
-        };
-        let http = options.http.map_or(Ok(None), bind_http)?;
+        let http = options.http.map_or(Ok(None), |at| port::bind_http(at, is_member))?;
 
-        larkfs_mount::check_needs(options.risk_wrong_answers)?;
         let mut config = options.config(&disk, seeds)?;
         let (path, depth) = (disk.path().as_os_str().as_encoded_bytes(), fstab::mount_depth(disk.path()));
         config.settings.lodging = Lodging::new(home::hardware().as_deref(), path, depth)

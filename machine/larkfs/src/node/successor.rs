@@ -5,7 +5,7 @@
 
 use std::ffi::OsString;
 use std::io::{Read, Seek};
-use std::net::{SocketAddr, UdpSocket};
+use std::net::SocketAddr;
 use std::os::unix::process::CommandExt;
 use std::path::PathBuf;
 use std::process::{Command, Stdio};
@@ -13,14 +13,14 @@ use std::rc::Rc;
 use std::time::{Duration, Instant};
 use std::{env, thread};
 
-use anyhow::{Context, Result, bail, ensure};
+use anyhow::{Result, bail, ensure};
 use larkfs_base::{DiskFormat, Level};
 use larkfs_mount::Layout;
 use larkfs_runtime::{Baton, DataDirectory};
 use serde::{Deserialize, Serialize};
 
-use super::Parts;
-use super::inbox::{News, Post};
+use super::inbox::{News, Post, Reloads};
+use super::{Parts, needs};
 use crate::control::{Replier, Restart};
 use crate::options::NodeOptions;
 use crate::{address, key_file};
@@ -76,11 +76,16 @@ impl Predecessor {
             (&self.mount, &self.data) == (&options.mount, &options.data),
             "`mount` or `data` has changed, which needs a stop and a start"
         );
-        address::advertised(options.listen, &[self.address])?;
-        UdpSocket::bind((options.listen.ip(), 0))
-            .with_context(|| format!("cannot listen on {}", options.listen))?;
+        needs::ensure_all(options)?;
+        let (address, reach) = (address::advertised(options.listen, &[self.address])?, |it: SocketAddr| {
+            (it.is_ipv4(), it.ip().is_loopback())
+        });
+        ensure!(
+            reach(address) == reach(self.address),
+            "the nodes that reach {} may not reach {address}: correct `listen`, or stop and start the node",
+            self.address
+        );
         address::check_seeds(&[self.address], &key_file::read(&options.key_file)?)?;
-        larkfs_mount::check_needs(options.risk_wrong_answers)?;
         eprintln!("{AGREEMENT}");
         Ok(())
     }
@@ -154,6 +159,7 @@ pub(super) fn running_program() -> OsString {
 
 /// Replaces this process, with the same arguments, so that no supervisor is needed. It returns only if it fails.
 pub(super) fn exec(path: OsString) -> anyhow::Error {
+    Reloads::ignore();
     let error = Command::new(path).arg0(program()).args(env::args_os().skip(1)).exec();
     anyhow::Error::new(error).context("cannot restart")
 }

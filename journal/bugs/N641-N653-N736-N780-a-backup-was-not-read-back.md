@@ -1,11 +1,12 @@
-# N641, N653 and N780: A backup believed its destination
+# N641, N653, N736 and N780: A backup believed its destination
 
-N641 and N653 were found by an independent test of backups at `40c8c4e3`, and N780 while they were fixed.
+N641 and N653 were found by an independent test of backups at `40c8c4e3`, N736 by a later one, and N780 while they were fixed.
 
 ## How it showed
 Each gave status 0, and later generations linked to the wrong file.
 - **N641.** The destination was a second cluster, whose node crashed. A file in the backup was empty.
-- **N653.** On NTFS, every file belonged to root and was open to all. Of `Salaries` and `salaries`, a disk that ignores case kept one.
+- **N653.** On NTFS, every file belonged to root and was open to all.
+- **N736.** Of `Salaries` and `salaries`, a disk that ignores case kept one.
 - **N780.** A file of the year 1601, as some archives give, had 1901 on ext4.
 
 ## Cause
@@ -26,7 +27,7 @@ Two more gaps were only read: Linux does not pass `syncfs` on to a FUSE server, 
 ## Cost
 - The first backup after the upgrade copies everything.
 - A destination with no POSIX ACLs, such as NFSv4, or with coarse times, is refused even if no file needs them.
-- Reading back takes two more `stat`s and one `listxattr` for each copy. FIGURES
+- Reading back takes two more `stat`s and one `listxattr` for each copy. A first backup of 10,000 files of 2 kB into memory took 1.67 to 1.93 s, against 1.42 to 1.67. Those are three runs each, in turn, on four shared cores, and the new command was a debug build and the old one not.
 
 ## Tests
 `history/backup_reads_its_copies_back.py` (`crash`, `close`, `owner`, `time`), `backup_refuses_a_disk_that_forgets.py` and `backup_builds_on_none_that_was_not_read_back.py` all fail without the fix.

@@ -1,6 +1,6 @@
-# N643, N652, N781 and N782: An import trusted the order of times, and inode numbers
+# N643, N652, N732 and N781: An import trusted the order of times, and inode numbers
 
-N643 was found both by an independent test of imports and by a review of the design, at `40c8c4e3`, and N652 by that test, which also suspected N782. N781 was found during the fix. The manual admitted two more ways (J8).
+N643 was found both by an independent test of imports and by a review of the design, at `40c8c4e3`, and N652 by that test, which also suspected N732, as a later one showed. N781 was found during the fix. The manual admitted two more ways (J8).
 
 ## How it showed
 Each gave status 0 with other bytes than the source's.
@@ -8,7 +8,7 @@ Each gave status 0 with other bytes than the source's.
 - **J8.** A file was rewritten with its time put back, and the server's clock was behind, or that was done to the copy.
 - **N652.** The server's clock was an hour ahead, and a file was saved during the import.
 - **N781.** A file had changed on the server, and Linux still had its old attributes.
-- **N782.** Two subvolumes were shown as one file system. Different files with one number became one file, even with `--verify`.
+- **N732.** Two subvolumes were shown as one file system. Different files with one number became one file, even with `--verify`.
 
 ## Cause
 Bytes were compared only if the source's change time was later than the copy's. That puts two machines' clocks in order, and assumes that the path still leads to the inode that was copied. N450 had been one hole in it already.
@@ -35,7 +35,14 @@ No two times are put in order any more. A *fingerprint* is a hash of a path, its
 An import of an earlier release has left no ledger, so the first run compares everything, and mends it.
 
 ## Cost
-FIGURES
+These are 10,000 files of 2 kB, three runs each, in turn, with three nodes on four shared cores. The new command was a debug build and the old one not, so the cost is at most this.
+
+| Run | Before | After |
+|---|---|---|
+| The first | 0.68 to 0.88 s | 0.77 to 0.94 s |
+| A further one | 0.35 to 0.49 s | 0.45 to 0.49 s |
+| A further one, with no ledger | | 2.9 to 3.0 s |
+
 A run takes up to 24 bytes of memory for each name, and the ledger 8 on disk. On NFS the last walk takes one more request for each name. A copy that got new attributes or further names is compared once more by the next run.
 
 ## What is left
