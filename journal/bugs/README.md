@@ -385,6 +385,16 @@ The *first audit of the code* is the [hostile reading of `d214d2e`](../open-bugs
 - [N136](N136-rename-across-a-crash-succeeds-twice.md): A rename that spans a crash of the new mount succeeds beside another machine's.
 - [N137](N137-snapshot-is-denied-amid-moves.md): A file in `.snapshot` is refused while today's is moved.
 - [N138](N138-slow-destination-fails-a-backup.md): A slow destination fails a backup.
+- [N640, N642 and N647](N640-N642-N647-attributes-of-the-file-system.md): A file system's own attributes were copied as the file's.
+- [N641, N653, N736 and N780](N641-N653-N736-N780-a-backup-was-not-read-back.md): A backup believed its destination.
+- [N643, N652, N732 and N781](N643-N652-N732-N781-an-import-trusted-the-order-of-times.md): An import trusted the order of times, and inode numbers.
+- [N644 and N783](N644-N783-an-import-could-not-read-back.md): An import did not read back what the stores have.
+- [N646 and N784](N646-N784-an-import-opened-or-emptied-a-show.md): An import opened a closed show, or emptied its copy.
+- [N645 and N737](N645-N737-a-restart-ended-the-node.md): A restart ended the node.
+- [N648](N648-new-dropped-the-files-join.md): `new` by a variable dropped the file's `join`.
+- [N616](N616-no-thread-to-be-had.md): A quiet node panicked if it could start no thread.
+- [N604](N604-a-restore-met-its-own-change.md): A restore met its own change.
+- [N782](N782-two-processes-drew-the-same-numbers.md): Two processes drew the same random numbers.
 - [N139](N139-closed-lock-outlasts-a-restart.md): A lock whose file had been closed failed its holder long after a restart.
 - [N140](N140-second-chmod-taken-for-the-first.md): The new mount took a thread's second `chmod` for its first.
 - [N142](N142-commit-overtakes-a-writers-grant.md): A save with the default mount overtook the grant of a writer's token.
