@@ -1860,6 +1860,11 @@ It now panics only for an errand that was killed with its node, which is what th
 |---|---|---|
 | `links_hold_up_no_machine_that_edits_the_file` | Its edits truncate beside dirty pages, so one seed in 55 meets the limit K52, whose wait is the test's whole 3 s. A round in which a growth was barred now counts without those 3 s, once. Its limit, workload and seeds are as they were. The other cause of its failures was mended in the client ([inode-lock.md](inode-lock.md#why-that-test-failed-on-one-seed-in-35)). | **Looser,** since a barred round may take 6 s, and accepted as the excuse of a checked limit. The old test demanded less than that limit's own wait, and other rounds keep 3 s. It would have missed bars that became common, so a program may now meet one in only one round. |
 
+## A seed of another version
+| Test | Change | Verdict |
+|---|---|---|
+| `a_seed_of_another_version` | Its seed claims version 99, and not 9, which this program now speaks. | To be checked. |
+
 ## A stranger with the locker's number
 | Test | Change | Verdict |
 |---|---|---|

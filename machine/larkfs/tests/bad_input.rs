@@ -368,10 +368,10 @@ fn a_seed_of_another_version() {
     let attempt = Attempt { entry: format!("--join={}", seed.local_addr().unwrap()), ..Attempt::new() };
     let answering = std::thread::spawn(move || {
         let (mut stream, _) = seed.accept().unwrap();
-        stream.write_all(&[&b"larkfs\x09\x00"[..], &[0; 100]].concat()).unwrap();
+        stream.write_all(&[&b"larkfs\x63\x00"[..], &[0; 100]].concat()).unwrap();
         stream
     });
-    attempt.fails_harmlessly_saying("speaks protocol version 9");
+    attempt.fails_harmlessly_saying("speaks protocol version 99");
     answering.join().unwrap();
 }
 
