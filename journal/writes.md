@@ -69,7 +69,7 @@ So two programs that opened it again in turn kept failing each other.
 | Accept stores beside a failed handle. | A program that has been told that its writes are lost could still change the file. Not built. |
 | Have an open with `O_RDWR` wait for the failed mappers to go, for up to 3 s. | Chosen. `programs_that_open_a_file_again_after_a_loss_do_not_fail_each_other` failed before, and passed five times of five. |
 
-A program that keeps its failed handle for longer still makes others' stores fail.
+A program that kept its failed handle for longer still made others' stores fail, and `exit` could not say so. So the second option has since [replaced that wait](bugs/N600-a-failed-descriptor-dropped-others-stores.md).
 
 ## Killed writers, and too many writers
 The drill `kill-callers` left a killed program alive on a node that was cut off, once in 29 rounds. I guessed at another program's call, but the inode's lock was held by the node's own `fsync`, for a recall that could not end. That pause now ends at a lapse, when no write gets a token anyway.

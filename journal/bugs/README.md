@@ -231,6 +231,7 @@ The *first audit of the code* is the [hostile reading of `d214d2e`](../open-bugs
 - [N300](N300-a-32-bit-read-did-not-wait.md): A 32-bit program's `read` was taken for an `lseek`.
 - [N430](N430-a-store-was-not-saved.md): A store was missing straight after its `msync` or `fsync`.
 - [N431](N431-a-retirement-outlasted-its-vnode.md): After a crash, stores were dropped and `msync` succeeded.
+- [N600](N600-a-failed-descriptor-dropped-others-stores.md): One failed descriptor had other jobs' stores dropped.
 - [N605](N605-a-crash-amid-a-truncation-undid-a-store.md): A crash amid a truncation undid another machine's store.
 - [N675, N680, N681](N675-N680-N681-late-write-backs.md): Write-backs came after the node had stopped waiting for them.
 - [N676](N676-a-write-back-undid-a-hole.md): A write-back brought a hole's old bytes back.

@@ -246,6 +246,12 @@ impl File {
         Ok(())
     }
 
+    /// Has the node drop the file's unsaved writes, as if it had lost a write-back.
+    pub fn fence(&self) {
+        let vnode = self.opened.inode.vnode;
+        self.opened.linux.tell(move |vfs| vfs.lose_write_back(vnode))
+    }
+
     /// `munmap`. A later load or store maps the file again.
     pub async fn unmap(&self) {
         let (thread, inode, _) = self.begin();

@@ -6,7 +6,7 @@ use std::collections::{BTreeMap, BTreeSet};
 
 use larkfs_fs::{Kind, Name};
 
-use crate::ids::Vnode;
+use crate::ids::{Fh, Vnode};
 use crate::notes::{Heritable, Note, Noted};
 use crate::pages::WHOLE_FILE;
 use crate::renames::{Found, Kept};
@@ -114,6 +114,12 @@ impl Vfs {
         self.last_lookups.inherit(lookups);
         self.inherit_bookmarks(bookmarks);
         self.client.inherit(of_client.iter().map(|&(note, _)| note).collect());
+        // The earlier process may have died before it had dropped the pages that show their lost writes.
+        let failed = of_client.iter().filter_map(|(note, _)| match note {
+            larkfs_fs::Note::Failed { handle, .. } => self.handles.vnode(Fh(handle.0)).map(Vnode::ino),
+            _ => None,
+        });
+        BTreeSet::from_iter(failed).into_iter().for_each(|ino| self.fence(ino));
         self.revoke_inherited_loans(named.iter().map(|&(vnode, _)| vnode).collect());
         let vfs = self.shared();
         self.host.spawn(async move {

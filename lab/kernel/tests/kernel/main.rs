@@ -5,6 +5,7 @@ mod appends;
 mod caching;
 mod cluster;
 mod ends;
+mod failed_mappers;
 mod handles;
 mod holes;
 mod loads;

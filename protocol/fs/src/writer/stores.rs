@@ -44,10 +44,18 @@ impl Writer {
         // The kernel does not say who has stored. It was somebody who has the file open for reading and writing.
         let check_mappers = || {
             self.session.sync_lease();
-            let mappers = self.files.mappers(&file);
-            // A database's shared memory relies on its own lock alone.
-            let users =
-                mappers.iter().filter_map(|it| it.mapper()).filter(|_| file.sharing.get() == Sharing::No);
+            let (mappers, failed): (Vec<_>, Vec<_>) =
+                self.files.present_and_former_mappers(&file).partition(|it| it.failure.get().is_none());
+            // A database's shared memory relies on its own lock alone, and is of no use once it has lost stores.
+            let is_shared = file.sharing.get() != Sharing::No;
+            if is_shared && !failed.is_empty() {
+                return Err(Error::WritesLost);
+            }
+            failed
+                .iter()
+                .filter_map(|it| it.locker.get())
+                .try_for_each(|it| file.check_no_lost_lock(Some(it)))?;
+            let users = mappers.iter().chain(&failed).filter_map(|it| it.mapper()).filter(|_| !is_shared);
             let users = Vec::from_iter(users);
             users.iter().try_for_each(|&user| self.session.check_user(Some(user)))?;
             let checks =
@@ -70,8 +78,8 @@ impl Writer {
             };
             let charge = (CHARGE_PER_BYTE * stores.bytes()).max(EDIT_CHARGE_BYTES_MIN);
             let room = self.wait_for_room(&file, charge).await?;
-            let mappers = self.files.mappers(&file);
-            self.session.look_into(mappers.iter().filter_map(|it| it.mapper()), Look::Recent).await;
+            let mappers = self.files.present_and_former_mappers(&file);
+            self.session.look_into(mappers.filter_map(|it| it.mapper()), Look::Recent).await;
             // Two holders that add one to the same count store the same bytes, and the later has lost its lock.
             let users = check_mappers()?;
             host.charge(Work::Bytes(stores.bytes()));
