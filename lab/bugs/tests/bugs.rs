@@ -1,7 +1,7 @@
-//! Runs the file `cases`. To run only some of them, use the program `run` beside it.
+//! Runs the file `cases`, each of which is reported as a test with its own name. To run only some of them, use the program `run` beside it.
 
 use std::env;
-use std::process::Command;
+use std::process::{Command, Stdio};
 use std::sync::Mutex;
 
 #[test]
@@ -25,5 +25,6 @@ fn run_part(part: &str) {
     let mut run = Command::new(concat!(env!("CARGO_MANIFEST_DIR"), "/run"));
     run.args(["--part", part]);
     run.arg("--programs").arg(programs).arg("--logs").arg(programs.with_file_name("test-logs/bug-cases"));
-    assert!(run.status().expect("python3 is installed").success(), "a case has broken its mark");
+    let ended = run.stdout(Stdio::inherit()).output().expect("python3 is installed");
+    assert!(ended.status.success(), "{}", String::from_utf8_lossy(&ended.stderr));
 }
