@@ -301,6 +301,11 @@ impl Kernel for Linux {
         (!self.ended_errands.borrow().contains(&thread)).then_some(process)
     }
 
+    /// A program that is in no call may as well have exited.
+    fn has_ended(&self, thread: u32) -> bool {
+        !self.system_calls.borrow().contains_key(&thread)
+    }
+
     /// No program is sent signals.
     fn is_killed(&self, _: u32) -> bool {
         false

@@ -189,6 +189,9 @@ impl Manager {
     /// Puts a file on the list of a node that is opening it. Before the node hears of that, call
     /// [`Manager::keep_saved_list_true`].
     pub(crate) fn list_as_open(&self, node: NodeId, attr: &Attr) {
+        if attr.nlink > 0 {
+            self.orphans.note_open(attr.ino);
+        }
         let (allowance, added) = (self.allowance(), self.openers.next_mark());
         let mut lists = self.openers.lists.borrow_mut();
         let list = lists.entry(node).or_default();

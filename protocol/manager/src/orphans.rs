@@ -2,8 +2,11 @@
 //!
 //! The manager asks, for a batch of orphans, each node that may have one open by its list in `openers`. An orphan that
 //! a node has claimed is not put to the others again until that node lets go of it.
+//!
+//! An answer holds only while the file has no name, since a named file is opened without asking. One that was made with
+//! `O_TMPFILE` can get a name at any time. It leaves the round as soon as any node is given the right to open it.
 
-use std::cell::RefCell;
+use std::cell::{Cell, RefCell};
 use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use std::rc::Rc;
 use std::time::Duration;
@@ -11,9 +14,10 @@ use std::time::Duration;
 use futures::future::join_all;
 use larkfs_base::{Ino, NodeId};
 use larkfs_host::{Signal, Work};
-use larkfs_meta::{Kind, WhichOpen};
+use larkfs_meta::{Attr, Kind, WhichOpen};
 use larkfs_shard::{Enrolment, Obstacle, Presence};
 
+use crate::openers::Mark;
 use crate::{Failure, Manager};
 
 /// Between losing its name and being asked about, so that an open that had looked it up still works.
@@ -35,6 +39,8 @@ pub(crate) struct Orphans {
     pub exhuming: RefCell<BTreeSet<Ino>>,
     /// Orphans of this round that nobody has claimed so far.
     unclaimed: RefCell<BTreeSet<Ino>>,
+    /// When this round began. What has gone on an open list since then stays there.
+    began: Cell<Mark>,
     /// For each orphan that was kept in its last round, one node that claimed it.
     claimants: RefCell<BTreeMap<Ino, NodeId>>,
 }
@@ -63,7 +69,7 @@ impl Manager {
             let is_crowded = self.view.cluster_space().crowded_bytes > 0 && from == Ino::default();
             self.host().sleep(if is_crowded { CROWDED_LISTING_GAP } else { GRACE }).await;
             let due = std::iter::from_fn(|| in_grace.pop_front_if(|(end, _)| *end <= self.host().now()));
-            let round = Vec::from_iter(due.flat_map(|(_, orphans)| orphans));
+            let mut round = Vec::from_iter(due.flat_map(|(_, orphans)| orphans));
             if round.is_empty() {
                 continue;
             }
@@ -76,11 +82,16 @@ impl Manager {
                 })
                 .await;
 
+            self.orphans.began.set(self.openers.next_mark());
             self.orphans.unclaimed.replace(round.iter().copied().collect());
+            let attrs = self.read_attrs(&round).await;
+            let named = BTreeSet::from_iter(attrs.iter().filter(|it| it.nlink > 0).map(|it| it.ino));
+            named.iter().for_each(|&ino| self.orphans.note_open(ino));
+            round.retain(|ino| !named.contains(ino));
             let mut enrolments = self.applied(|state| state.enrolments()).await;
             enrolments.retain(|enrolment| enrolment.presence != Presence::Left);
             self.ask_last_claimants(&enrolments, &round).await;
-            self.ask_possible_openers(&enrolments).await;
+            self.ask_possible_openers(&enrolments, &attrs).await;
             self.orphans.exhuming.borrow().iter().for_each(|&ino| self.orphans.note_open(ino));
             self.reap_unclaimed().await?;
         }
@@ -97,12 +108,11 @@ impl Manager {
         join_all(questions.map(|(enrolment, orphans)| self.collect_claims(enrolment, orphans))).await;
     }
 
-    async fn ask_possible_openers(self: &Rc<Self>, enrolments: &[Enrolment]) {
+    async fn ask_possible_openers(self: &Rc<Self>, enrolments: &[Enrolment], attrs: &[Attr]) {
         let orphans = self.orphans.unclaimed.borrow().clone();
         // Directories are on no open list, because opening one needs no token. They take next to no space.
-        let attrs = self.read_attrs(&Vec::from_iter(orphans.iter().copied())).await;
-        let directories: Vec<Ino> =
-            attrs.iter().filter(|it| it.kind == Kind::Directory).map(|it| it.ino).collect();
+        let directories = attrs.iter().filter(|it| it.kind == Kind::Directory && orphans.contains(&it.ino));
+        let directories = Vec::from_iter(directories.map(|it| it.ino));
         let mut questions = Vec::new();
         for &enrolment in enrolments {
             self.host().give_way().await;
@@ -147,13 +157,12 @@ impl Manager {
     async fn ask_which_open(&self, node: NodeId, question: WhichOpen) -> Vec<Ino> {
         self.host().give_way().await;
         self.host().charge(Work::Items(question.0.len()));
-        let asked = self.openers.next_mark();
         self.host().meters().add("manager_orphans_announced", question.0.len() as u64);
         let Some(open) = self.reach(node, &question).await.map(BTreeSet::from_iter) else {
             return question.0;
         };
         let (open, closed): (Vec<Ino>, Vec<Ino>) = question.0.into_iter().partition(|ino| open.contains(ino));
-        self.openers.note_closed(node, closed.into_iter(), asked);
+        self.openers.note_closed(node, closed.into_iter(), self.orphans.began.get());
         open
     }
 

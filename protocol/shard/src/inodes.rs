@@ -377,8 +377,8 @@ impl Draft<'_> {
     pub fn set_attr(&mut self, ino: Ino, set: &SetAttr) -> Result<Attr, Refusal> {
         self.revoke(ino, set.revoke)?;
         let mut attr = self.load_attr(ino)?;
-        // A user accepts a file that has lost writes with `touch`.
-        if attr.kind == Kind::File && (set.size == Some(0) || set.mtime.is_some_and(|it| it != attr.mtime)) {
+        // A user accepts a file that has lost writes with `touch`. Programs copy times as a matter of course.
+        if attr.kind == Kind::File && (set.size == Some(0) || set.is_touch) {
             self.forget_losses(ino);
         }
         if set.mode.is_some() || set.uid.is_some() || set.gid.is_some() {

@@ -21,7 +21,7 @@ use crate::types::Origin;
 use crate::vfs::Vfs;
 use crate::vnodes::Place;
 
-/// A second try may fail inside the kernel, which does not say so. Its thread is then seen to have left `rename`.
+/// A second try may fail inside the kernel, which does not say so. Its thread is then seen to have left `rename`, or to have ended.
 const RETURN_LOOK_INTERVAL: Duration = Duration::from_millis(100);
 /// For a thread that never sleeps, and so cannot be seen, or that has gone on to other renames.
 const RETURN_TIME_MAX: Duration = Duration::from_secs(3);
@@ -140,6 +140,7 @@ impl Vfs {
             let second_try = async {
                 vfs.host.sleep(RETURN_LOOK_INTERVAL).await;
                 while is_expected()
+                    && !vfs.kernel.has_ended(thread)
                     && matches!(
                         vfs.kernel.system_call(origin).await,
                         SystemCall::Rename | SystemCall::Unknown { .. }

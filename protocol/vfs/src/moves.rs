@@ -284,6 +284,10 @@ impl Vfs {
 
     async fn try_to_follow(&self, errand: ErrandId, dir: Vnode, hint: Option<&Name>) -> Option<bool> {
         let attr = self.client.peek(dir.ino()).await.ok();
+        // A file that is exchanged with a directory is announced too, and its kind may not have been known.
+        if attr.is_some_and(|it| it.kind != Kind::Directory) {
+            return Some(true);
+        }
         let Some(attr) = attr.filter(|attr| attr.nlink > 0) else {
             return Some(
                 self.follow_removal(errand, dir, attr).await.is_some() || self.place_of(dir.ino()).is_none(),

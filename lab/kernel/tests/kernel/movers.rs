@@ -110,3 +110,23 @@ fn a_second_try_in_other_directories_waits_for_its_turn_too() {
         assert_eq!([moved(), moved_too.take()], [Some(true); 2], "{lead_micros}");
     }
 }
+
+/// N705. The second try fails inside the kernel, which tells nobody, and its program then exits.
+#[test]
+fn a_mover_that_has_exited_keeps_no_turn() {
+    let mut refusals = 0;
+    for lead_micros in (0..6000).step_by(500) {
+        let (world, [winner, loser, third, ..]) = cluster();
+        let [in_a, _in_b] = workers([&winner, &loser], ["a", "b"]);
+        third.run(async |it| it.mkdir("x").await.unwrap());
+        let moved = begin_move(&winner, SystemCall::Rename, in_a, ["a", "c"]);
+        world.run_for(Duration::from_micros(lead_micros));
+        let lost = loser.run(async |it| it.rename("b", "c", RenameMode::NoReplace).await);
+        refusals += usize::from(lost == Err(Refusal::Exists.into()));
+        let program = third.linux.program(0);
+        let later = third.computer.spawn(async move { program.rename("x", "y", RenameMode::Replace).await });
+        world.run_for(Duration::from_secs(1));
+        assert_eq!((moved(), later.take()), (Some(true), Some(Ok(()))), "{lead_micros}");
+    }
+    assert!(refusals > 0);
+}

@@ -85,9 +85,14 @@ fn a_file_whose_writer_has_just_gone_gets_no_new_name_until_an_fsync_has_said_wh
     assert_eq!([job.fsync(2, reader), job.fsync(2, reader)], [LOST, Ok(())]);
     assert_eq!([job.rename("new", "free"), link()], [Ok(()); 2]);
     assert_eq!([job.rename("free", "scene"), job.rename("linked", "scene")], [LOST; 2]);
-    let touch = SetAttr { mtime: Some(Timestamp::default()), ..SetAttr::default() };
-    job.ws[2].run(async move |fs| fs.setattr(ino, touch).await).unwrap();
-    assert_eq!(job.rename("free", "scene"), Ok(()));
+    // N609. Programs copy times as a matter of course, and mean nothing by it.
+    for (is_touch, outcome) in [(false, LOST), (true, Ok(()))] {
+        let mtime = Some(Timestamp { seconds: is_touch.into(), nanos: 0 });
+        job.ws[2]
+            .run(async move |fs| fs.setattr(ino, SetAttr { mtime, is_touch, ..SetAttr::default() }).await)
+            .unwrap();
+        assert_eq!(job.rename("free", "scene"), outcome);
+    }
 }
 
 #[test]
