@@ -4,6 +4,7 @@
 //! its place at any moment. It ends with the connection, or when it has been replaced.
 
 mod bar;
+mod crew;
 mod pace;
 mod root;
 mod spiller;

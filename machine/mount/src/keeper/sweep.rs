@@ -20,6 +20,7 @@ use std::time::{Duration, Instant};
 
 use larkfs_vfs::Vnode;
 
+use super::crew::run_apart;
 use super::pace::{Cores, Precedence};
 use crate::dirty_limit::HIDDEN_BYTES_MAX;
 use crate::linux::caches::drop_pages;
@@ -41,7 +42,7 @@ const TRUNCATION_IN_THE_WAY_AFTER: Duration = Duration::from_millis(100);
 /// If the keeper has been short of a core, a drop may only be waiting for it to answer a write-back.
 const TRUNCATION_IN_THE_WAY_AFTER_LOOKS: u32 = 50;
 const STUCK_THREADS_MAX: usize = 256;
-/// Beyond this an anchor would stay in sight, which [`crate::dirty_limit`] prevents. Each thread takes four of the 65,530 mappings that Linux allows a process.
+/// Beyond this an anchor would stay in sight, which [`crate::dirty_limit`] prevents.
 const HIDING_THREADS_MAX: usize = 12 * 1024;
 /// Long anchors leave the rest to those of one page. Programs can overshoot the limit a little.
 const HIDING_THREADS_FOR_LONG_MAX: usize = 2 * HIDDEN_BYTES_MAX / 4096 * 5 / 4;
@@ -137,15 +138,13 @@ impl Sweep {
         let threads = 2 * count + 1;
         let limit = if count == 1 { HIDING_THREADS_MAX } else { HIDING_THREADS_FOR_LONG_MAX };
         let job = move |device: &Device, work: &Mutex<Work>| {
-            thread::scope(|scope| {
-                for _ in 0..2 {
-                    for page in pages.clone() {
-                        let job = move || drop_pages(device.0.as_fd(), vnode, page);
-                        let _or_it_stays_in_sight = new_thread().spawn_scoped(scope, job);
-                    }
-                    thread::sleep(STUCK_AFTER);
+            let drops =
+                Vec::from_iter(pages.map(|page| move || drop_pages(device.0.as_fd(), vnode, page.clone())));
+            run_apart(&drops, 2, |round| {
+                thread::sleep(STUCK_AFTER);
+                if round == 1 {
+                    lock(work).anchors_being_hidden -= 1;
                 }
-                lock(work).anchors_being_hidden -= 1;
             });
             lock(work).hiding_threads -= threads;
         };
