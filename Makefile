@@ -48,6 +48,7 @@ test-long: test-package
 	cargo test --release -p larkfs-model -- --ignored --nocapture
 	cargo test --release -p larkfs --test operations import -- --ignored
 	cargo test --release -p larkfs-lab --test check -- --ignored
+	lab/bugs/run --needing solitude --programs target/release
 	lab/formats/mixed-versions
 	cargo test --release -p larkfs-lab --test differential -- --ignored --nocapture
 

@@ -429,4 +429,10 @@ The *first audit of the code* is the [hostile reading of `d214d2e`](../open-bugs
 - [W53](W53-a-mapping-beside-a-write.md): A mapping fell short of a size that had been shown.
 - [W54 and K21](W54-an-inflated-size-at-a-stop.md): `lseek` gave an inflated size as its node went away.
 - [N440](N440-a-saved-file-was-taken-for-a-lost-one.md): After a crash, a saved file was taken for a lost one.
+- [N608](N608-a-named-file-was-reaped.md): A file that was saved by `O_TMPFILE` was deleted under its reader.
+- [N609](N609-copied-times-accepted-a-part.md): A writer's own `copystat` let an empty draft replace the good scene.
+- [N690, N691](N690-N691-a-long-queue-was-never-answered.md): A long queue at one file was never answered, and took gigabytes.
+- [N705](N705-an-exited-mover-kept-its-turn.md): Renames waited for programs that had exited.
+- [N721](N721-an-exchanged-file-was-followed.md): Exchanging a file with a directory hung after another machine's restart.
+- [N810](N810-hiding-outlasted-the-margin.md): Hiding dirty pages took longer than a lapse's margin.
 - [N442](N442-a-closed-lock-failed-the-next-wait.md): A lock that had been closed failed the next wait for it.
