@@ -21,6 +21,8 @@ Found by an independent run of 600 nodes with uneven traffic. **The standstill a
 | Appends to one log | No machine had finished after 300 s | All in 24.5 s |
 | A write in place and a read of it | The same | All in 73.9 s |
 
+On 32 real nodes that append to 40 logs, the largest node now takes 172 MiB, where the independent run saw 1,049. That is one run of each, on different hosts.
+
 **Cost.** One allocation for each request. A copy no longer rescues a first try that is stuck before its turn. If the answer falls between a client's giving up and its next try, that call queues once more.
 
 **Tests.** `crowds.rs` among the client's tests, and a unit test of who shares an answer. An assertion holds the wrapper of each request to 4 KiB.
