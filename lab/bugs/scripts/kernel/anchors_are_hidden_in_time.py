@@ -1,4 +1,4 @@
-"""Sixteen jobs have each filled a MiB of a mapping, and exit as their node is paused. Its keeper must hide all those pages.
+"""Sixteen jobs each fill a MiB of a mapping, and exit as their node is paused. Its keeper must hide those pages.
 
 Readers there keep loading the last page of each file, which is hidden last. Another machine saves a byte in it.
 Exits 1 if a load that begins after that save gives the old byte.

@@ -3,7 +3,6 @@
 Exits 1 if the scene is then neither the old one nor the whole draft.
 """
 
-import os
 import signal
 from pathlib import Path
 
