@@ -136,6 +136,14 @@ impl Draft<'_> {
         }
     }
 
+    /// For the node's own truncation, which holds its dirty pages back. After an absence they count as overtaken by it, so their
+    /// bytes must be checked. If the node is listed and no rival yet, nobody else has changed the file behind its back.
+    pub fn expect_late_stores(&mut self, ino: Ino, node: NodeId) {
+        if self.state().marks(ino).any(|lease| lease.node == node) {
+            self.keep_rival(ino, node);
+        }
+    }
+
     /// The node has no unsaved writes to the file.
     pub(crate) fn forget_rival(&mut self, ino: Ino, node: NodeId) {
         let mut contents = self.state().contents(ino);

@@ -46,7 +46,7 @@ use std::pin::pin;
 use std::rc::Rc;
 use std::time::Duration;
 
-use futures::future::{Either, Shared, select};
+use futures::future::Shared;
 use larkfs_fs::{
     Attr, Handle, LockFamily, LockOwner, Place, Revocation, Saving, SetAttr, WriteMode, Written,
 };
@@ -79,7 +79,6 @@ use crate::ids::{Fh, Vnode};
 use crate::kernel::{Finished, SystemCall};
 use crate::notes::{Note, Noted};
 use crate::pages::{FilePages, PAGE_BYTES, STUCK_AFTER, WHOLE_FILE};
-use crate::settling::PATIENCE;
 use crate::types::Origin;
 use crate::vfs::Vfs;
 use crate::vnodes::Role;
@@ -340,37 +339,14 @@ impl Vfs {
         let (_changing, _no_write_backs) =
             (pages.begin_change(), Stores::begin_truncation(&pages, set.size.unwrap_or(0)));
         let notices = pages.notices.get();
-        let truncated = async {
-            pages.writing.stores.taken().await;
-            if let Some((size, fh)) = set.size.zip(fh)
-                && let Some(unchanged) =
-                    self.vet_truncation(origin, &pages, fh.handle(), size, set.revoke).await?
-            {
-                return Ok::<_, Error>(unchanged);
-            }
-            let _in_line = pages.writing.pauses.idle();
-            self.reach_saves_first(&pages, set.size.unwrap_or(0)).await?;
-            Ok::<_, Error>(match fh {
-                Some(fh) => {
-                    self.client.setattr_through(self.handle_for_change(&pages, fh).await?, set).await?
-                }
-                None => self.client_for(origin, &[], Some(vnode)).await?.setattr(vnode.ino(), set).await?,
-            })
+        pages.writing.stores.taken().await;
+        let unchanged = match set.size.zip(fh) {
+            Some((size, fh)) => self.vet_truncation(origin, &pages, fh.handle(), size, set.revoke).await?,
+            None => None,
         };
-        // No dirty page can be dropped until this is answered, so mappings would go on showing those through a lapse.
-        let blocks_sweep = async {
-            loop {
-                self.until_lapse().await;
-                let swept = self.detach(pages.sweep(WHOLE_FILE));
-                if self.host.timeout(PATIENCE, swept).await.is_err() && pages.may_have_stores() {
-                    return;
-                }
-                self.lapses.in_time().await;
-            }
-        };
-        let attr = match select(pin!(truncated), pin!(blocks_sweep)).await {
-            Either::Left((truncated, _)) => truncated?,
-            Either::Right(_) => return Err(Error::Interrupted),
+        let attr = match unchanged {
+            Some(attr) => attr,
+            None => self.set_size(origin, &pages, fh, set).await?,
         };
         pages.writing.pauses.is_unfinished.set(true);
         self.lengthen_first(&pages, &attr).await;
@@ -386,6 +362,27 @@ impl Vfs {
             }
         }
         Ok(Box::pin(self.with_later_changes(&pages, notices, attr)).await)
+    }
+
+    /// If so, a truncation may hold some back.
+    pub fn may_have_stores(&self, vnode: Vnode) -> bool {
+        self.pages.of(vnode).is_some_and(|pages| pages.may_have_stores())
+    }
+
+    /// Once this has been sent it may take effect, so it waits out a lapse. The keeper hides the dirty pages that it holds back.
+    async fn set_size(
+        &self,
+        origin: Origin,
+        pages: &FilePages,
+        fh: Option<Fh>,
+        set: SetAttr,
+    ) -> Result<Attr> {
+        let (vnode, _in_line) = (pages.vnode(), pages.writing.pauses.idle());
+        self.reach_saves_first(pages, set.size.unwrap_or(0)).await?;
+        Ok(match fh {
+            Some(fh) => self.client.setattr_through(self.handle_for_change(pages, fh).await?, set).await?,
+            None => self.client_for(origin, &[], Some(vnode)).await?.setattr(vnode.ino(), set).await?,
+        })
     }
 
     pub async fn fsync(&self, origin: Origin, vnode: Vnode, fh: Fh) -> Result<()> {

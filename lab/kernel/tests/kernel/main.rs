@@ -7,6 +7,7 @@ mod cluster;
 mod ends;
 mod failed_mappers;
 mod handles;
+mod held_back;
 mod holes;
 mod loads;
 mod long_waits;

@@ -1,6 +1,6 @@
 //! What the keeper does with requests during a lapse. It understands no data, so it spools them for the node.
 //!
-//! It answers only its own calls; write-backs and truncations that the sweep waits for; calls that keep a killed program from ending; and,
+//! It answers only its own calls; write-backs that the sweep waits for, and truncations that hold back too many; calls that keep a killed program from ending; and,
 //! once no node is expected any more, all the rest.
 
 use std::collections::BTreeMap;
@@ -19,7 +19,7 @@ use super::root::write_pages;
 use super::spiller::Spiller;
 use super::sweep::Sweep;
 use crate::connection::Connection;
-use crate::linux::caches;
+use crate::linux::{caches, copies_write_backs};
 use crate::patience::{is_forsaken, is_gone};
 use crate::shared::{Holder, Slot};
 use crate::wire::abi::{Attr, AttrOut, HandleIn, LkIn, OpenOut, op};
@@ -36,6 +36,7 @@ pub(super) struct StandIn<'a> {
     next_look: Instant,
     /// The last lapse that has met a dirty page.
     dirty_lapse: u64,
+    copies_write_backs: bool,
     spiller: Spiller,
     /// Of the long writes in the spool.
     unspilled_bytes: usize,
@@ -49,6 +50,7 @@ impl StandIn<'_> {
             buffer: Vec::new(),
             next_look: now(),
             dirty_lapse: 0,
+            copies_write_backs: copies_write_backs(),
             spiller: Spiller::start(connection.clone())?,
             unspilled_bytes: 0,
         })
@@ -73,7 +75,7 @@ impl StandIn<'_> {
         };
         for slot in shared.slots.in_use().filter(|slot| !slot.is_answered()) {
             let Some(request) = slot.request() else { continue };
-            let is_in_the_way = request.is_truncation() && sweep.may_await_truncation(request.vnode());
+            let is_in_the_way = request.is_truncation() && sweep.is_blocked_at(request.vnode());
             if request.is_write_back() {
                 write_backs.push((slot, request));
             } else if shared.is_keepers(request.header.pid) {
@@ -104,8 +106,9 @@ impl StandIn<'_> {
         // A file's first becomes its anchor.
         write_backs.sort_by_key(|(_, request)| request.header.len);
         write_backs.iter().for_each(|(slot, request)| self.answer_write_back(slot, request, sweep));
-        if !write_backs.is_empty()
-            && !sweep.seeks_anchors()
+        // Before Linux 6.16 a page can go once it has been copied, even if a truncation holds that copy back.
+        if (!write_backs.is_empty() && !sweep.seeks_anchors()
+            || sweep.is_held_back() && self.copies_write_backs)
             && std::mem::replace(&mut self.dirty_lapse, shared.lapses.load(SeqCst)) != self.dirty_lapse
         {
             write_pages(shared);
@@ -195,10 +198,10 @@ impl StandIn<'_> {
         }
     }
 
-    /// As the node would, if it ran. It gives the call up once it sees this.
+    /// The call may have been made, so it fails as one does whose node has crashed. The node gives it up once it sees this.
     fn refuse_for_node(&self, slot: &Slot, request: &Request) {
         slot.set_answered(request.header.unique);
-        self.connection.device.reply(request.header.unique, Err(Errno::INTR));
+        self.connection.device.reply(request.header.unique, Err(Errno::IO));
     }
 
     /// False if the node has taken the request.

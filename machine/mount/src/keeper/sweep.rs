@@ -11,6 +11,8 @@
 //! is left to the node. Its pages cannot be dropped, and are hidden instead. A drop locks such a page and waits. A second one
 //! unmaps it, and nobody can map it again. That takes two threads a page, so the anchor is the shortest that can be had.
 
+mod truncations;
+
 use std::collections::{BTreeMap, BTreeSet};
 use std::ops::Range;
 use std::os::fd::AsFd;
@@ -24,6 +26,7 @@ use super::crew::run_apart;
 use super::pace::{Cores, Precedence};
 use crate::dirty_limit::HIDDEN_BYTES_MAX;
 use crate::linux::caches::drop_pages;
+use crate::linux::callers::this_thread;
 use crate::shared::{Slot, Slots};
 use crate::wire::abi::{self, ReadIn, WriteIn, op};
 use crate::wire::{Device, Request};
@@ -42,6 +45,9 @@ const TRUNCATION_IN_THE_WAY_AFTER: Duration = Duration::from_millis(100);
 /// If the keeper has been short of a core, a drop may only be waiting for it to answer a write-back.
 const TRUNCATION_IN_THE_WAY_AFTER_LOOKS: u32 = 50;
 const STUCK_THREADS_MAX: usize = 256;
+const SPARE_STARTS_PER_LOOK_MAX: usize = 128;
+/// More could not be started well within the margin. Each page that a truncation holds back takes two.
+const THREADS_BESIDE_TRUNCATIONS_MAX: usize = 5000;
 /// Beyond this an anchor would stay in sight, which [`crate::dirty_limit`] prevents.
 const HIDING_THREADS_MAX: usize = 12 * 1024;
 /// Long anchors leave the rest to those of one page. Programs can overshoot the limit a little.
@@ -54,6 +60,8 @@ struct Piece {
     vnode: Vnode,
     bytes: Range<u64>,
     step_bytes: u64,
+    /// It is one page, at which an earlier drop is waiting.
+    is_locked: bool,
 }
 
 /// A thread is dropping the first step of the piece, and will queue the rest.
@@ -62,6 +70,9 @@ struct Running {
     began: Instant,
     halve_at: Instant,
     looks: u32,
+    thread: u32,
+    /// It waits for a truncation, at its only page.
+    is_hiding: bool,
 }
 
 #[derive(Default)]
@@ -83,24 +94,43 @@ pub(super) struct Sweep {
     avoided: BTreeSet<u64>,
     lingering: BTreeSet<Vnode>,
     anchors: BTreeMap<Vnode, u64>,
+    /// A drop has stuck beside a truncation.
+    is_held_back: bool,
+    lacks_threads: bool,
     began: Instant,
 }
 
 impl Sweep {
     pub fn new(device: Device) -> Sweep {
-        let (work, avoided, lingering, anchors) = Default::default();
-        Sweep { device, work, avoided, lingering, anchors, began: Instant::now() }
+        let (work, avoided, lingering, anchors, is_held_back, lacks_threads) = Default::default();
+        Sweep {
+            device,
+            work,
+            avoided,
+            lingering,
+            anchors,
+            is_held_back,
+            lacks_threads,
+            began: Instant::now(),
+        }
     }
 
     /// Takes the place of any earlier one.
     pub fn begin(&mut self, ranks: BTreeMap<Vnode, u8>, lingering: BTreeSet<Vnode>) {
-        let whole = |(vnode, rank)| Piece { rank, vnode, bytes: 0..u64::MAX, step_bytes: STEP_BYTES };
+        let whole = |(vnode, rank)| Piece {
+            rank,
+            vnode,
+            bytes: 0..u64::MAX,
+            step_bytes: STEP_BYTES,
+            is_locked: false,
+        };
         let mut work = lock(&self.work);
         work.busy_threads_max = Cores::of(std::process::id()).threads();
         work.queued.clear();
         work.queue(ranks.into_iter().map(whole));
         work.running.clear();
         self.avoided.clear();
+        (self.is_held_back, self.lacks_threads) = (false, false);
         self.anchors.retain(|_, &mut unique| self.device.is_pending(unique));
         (self.lingering, self.began) = (lingering, Instant::now());
     }
@@ -160,21 +190,41 @@ impl Sweep {
             return lock(&self.work).anchors_being_hidden == 0;
         }
         slots.in_use().filter(|slot| !slot.is_answered()).for_each(|slot| self.go_round(slot));
+        let waiting = slots.in_use().filter(|slot| !slot.is_answered()).filter_map(Slot::request);
+        let truncated = waiting.filter(|it| it.is_truncation() && !self.lacks_threads).map(|it| it.vnode());
         let (mut work, now) = (lock(&self.work), Instant::now());
+        let newly_stuck = work.hide_held_back(&truncated.collect(), now);
         work.running.values_mut().for_each(|it| it.looks = it.looks.saturating_add(1));
-        let stuck = work.running.values().filter(|it| now - it.began >= STUCK_AFTER).count();
+        let dropping = || work.running.values().filter(|it| !it.is_hiding);
+        let stuck = dropping().filter(|it| now - it.began >= STUCK_AFTER).count();
+        let busy = dropping().count() - stuck.min(STUCK_THREADS_MAX) + work.threads_starting;
         if stuck < STUCK_THREADS_MAX {
             work.halve_stuck(now);
         }
-        let busy = work.running.len() - stuck.min(STUCK_THREADS_MAX) + work.threads_starting;
-        for _ in 0..work.busy_threads_max.saturating_sub(busy).min(work.queued.len()) {
-            work.threads_starting += usize::from(self.spawn(drop_pieces));
-        }
+        // Dirty pages mostly come in runs, and each keeps its thread.
+        let spare = SPARE_STARTS_PER_LOOK_MAX.min(2 * newly_stuck);
+        let starts = (work.busy_threads_max.saturating_sub(busy) + spare).min(work.queued.len());
+        work.threads_starting += starts;
+        drop(work);
+        let failures = (0..starts).filter(|_| !self.spawn(drop_pieces)).count();
+        lock(&self.work).threads_starting -= failures;
+        self.is_held_back |= newly_stuck > 0;
+        self.lacks_threads |= failures > 0 || Arc::strong_count(&self.work) > THREADS_BESIDE_TRUNCATIONS_MAX;
         false
     }
 
-    /// The kernel writes no page back while a truncation waits.
-    pub fn may_await_truncation(&self, vnode: Vnode) -> bool {
+    pub fn is_held_back(&self) -> bool {
+        self.is_held_back
+    }
+
+    /// Whether a truncation of this file holds back more pages than can be hidden.
+    pub fn is_blocked_at(&self, vnode: Vnode) -> bool {
+        let is_stuck = |it: &Running| it.piece.vnode == vnode && it.began.elapsed() >= STUCK_AFTER;
+        self.lacks_threads && lock(&self.work).running.values().any(is_stuck)
+    }
+
+    /// One that waits for an earlier write-back has sent no request yet, and holds back all later ones.
+    fn may_await_truncation(&self, vnode: Vnode) -> bool {
         let is_stuck = |it: &Running| {
             it.piece.vnode == vnode
                 && it.looks >= TRUNCATION_IN_THE_WAY_AFTER_LOOKS
@@ -223,13 +273,16 @@ fn new_thread() -> thread::Builder {
 }
 
 fn drop_pieces(device: &Device, shared: &Mutex<Work>) {
-    let mut work = lock(shared);
+    let (thread, mut work) = (this_thread(), lock(shared));
     work.threads_starting -= 1;
     while let Some((_, piece)) = work.queued.pop_first() {
         work.last_number += 1;
         let (number, vnode, step, began) =
             (work.last_number, piece.vnode, piece.first_step(), Instant::now());
-        work.running.insert(number, Running { piece, began, halve_at: began + STUCK_AFTER, looks: 0 });
+        work.running.insert(
+            number,
+            Running { piece, began, halve_at: began + STUCK_AFTER, looks: 0, thread, is_hiding: false },
+        );
         drop(work);
         drop_pages(device.0.as_fd(), vnode, step);
         let took = began.elapsed();
@@ -270,7 +323,9 @@ impl Work {
 
     fn halve_stuck(&mut self, now: Instant) {
         let mut rests = Vec::new();
-        for Running { piece, halve_at, .. } in self.running.values_mut().filter(|it| it.halve_at <= now) {
+        for Running { piece, halve_at, .. } in
+            self.running.values_mut().filter(|it| it.halve_at <= now && !it.is_hiding)
+        {
             let step = piece.first_step();
             let middle = step.start.midpoint(step.end).next_multiple_of(page_bytes()).min(step.end);
             rests.extend(Piece { step_bytes: STEP_BYTES, ..piece.clone() }.within(middle..u64::MAX));
