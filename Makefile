@@ -49,6 +49,7 @@ test-long: test-package
 	cargo test --release -p larkfs --test operations import -- --ignored
 	cargo test --release -p larkfs-lab --test check -- --ignored
 	lab/bugs/run --needing solitude --programs target/release
+	for kernel in 6.1 6.12; do test ! -e target/tools/linux-$$kernel || scripts/on-kernel $$kernel lab/bugs/run -j 1 --programs target/release --logs /tmp/logs N500 || exit; done
 	lab/formats/mixed-versions
 	cargo test --release -p larkfs-lab --test differential -- --ignored --nocapture
 

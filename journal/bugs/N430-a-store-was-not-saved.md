@@ -31,4 +31,4 @@ We ran `jobs.py` with its own faults on real nodes at 4f3068ff, with each fence 
 So the scenario's schedule does lead into N431's state, and the fix ends that. But no store was lost, which also takes a dirty page and an empty buffer at the kill. And of 37 fences for a lost lock only one was not logged, and a logged one followed it. The sighting has none in its log.
 That does not show that N431 was the cause, so the row stays. The sighting's own log is gone.
 
-Following up the marking of a page as unfilled found [N500](N500-a-killed-write-unfills-a-dirty-page.md), which the kernel of the sighting does not have.
+Following up the marking of a page as unfilled found [N500](N500-N601-N677-bytes-of-writes-that-never-arrived.md), which the kernel of the sighting does not have.

@@ -254,6 +254,19 @@ impl Kernel for Linux {
         })
     }
 
+    fn write_page(&self, errand: ErrandId, vnode: Vnode, offset: u64) -> Finished<bool> {
+        self.run_on(errand, vnode, async move |thread, inode| {
+            let at_locks = &thread.linux.errands_at_locks;
+            at_locks.borrow_mut().push(errand);
+            let written = thread.begin_write_back(&inode, offset..offset + 1).await;
+            at_locks.borrow_mut().retain(|&it| it != errand);
+            if thread.linux.settings.is_recent {
+                written.await;
+            }
+            true
+        })
+    }
+
     fn catch_up(&self) -> Finished {
         self.run(ErrandId::OTHER, async |thread| _ = thread.ask(async |_, _| Ok(())).await)
     }

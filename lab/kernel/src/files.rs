@@ -49,13 +49,21 @@ pub struct File {
     is_closed: bool,
     /// See [`File::take_buffers_from`].
     buffers: Option<Box<File>>,
+    /// See [`File::write_and_be_killed`].
+    is_writer_killed: Cell<bool>,
 }
 
 impl Drop for File {
     fn drop(&mut self) {
         if !self.is_closed {
             let (opened, is_mapped) = (self.opened.clone(), self.is_mapped.clone());
-            let file = File { opened, is_mapped, is_closed: true, buffers: None };
+            let file = File {
+                opened,
+                is_mapped,
+                is_closed: true,
+                buffers: None,
+                is_writer_killed: Cell::new(false),
+            };
             self.opened.linux.host.spawn(async move { _ = file.close().await });
         }
     }
@@ -77,7 +85,13 @@ impl File {
     pub(crate) fn new(thread: &Thread, inode: Rc<Inode>, flags: OpenFlags, reply: OpenReply) -> File {
         let (linux, opener, _name) = (thread.linux.clone(), thread.origin, inode.latest_name());
         let opened = Rc::new(Opened { inode, reply, linux, flags, opener, _name });
-        File { opened, is_mapped: Cell::new(false), is_closed: false, buffers: None }
+        File {
+            opened,
+            is_mapped: Cell::new(false),
+            is_closed: false,
+            buffers: None,
+            is_writer_killed: Cell::new(false),
+        }
     }
 
     /// From now on a cached write has its bytes in a mapping of that file, and may fault there before each page.
@@ -206,7 +220,11 @@ impl File {
             } else if is_past_end() {
                 return Err(BusError);
             }
-            let page = thread.page(&self.opened, index, index + 1).await.map_err(|_| BusError)?;
+            // A store to a page that is mapped already does not look whether it has been filled.
+            let page = match inode.pages.get(index).filter(|page| page.is_mapped.get()) {
+                Some(page) => page,
+                None => thread.page(&self.opened, index, index + 1).await.map_err(|_| BusError)?,
+            };
             if inode.pages.has(index, &page)
                 && let locked = inode.pages.lock(index).await
                 && Rc::ptr_eq(&locked.0, &page)
@@ -261,6 +279,12 @@ impl File {
     /// `offset` is ignored if the file was opened to append.
     pub async fn write(&self, offset: u64, data: impl Into<Bytes>) -> Result<()> {
         self.write_with(SystemCall::PLAIN_WRITE, self.opened.flags.append, offset, data.into()).await
+    }
+
+    /// A cached write whose thread is killed before the node has read its request, so that Linux takes that back.
+    pub async fn write_and_be_killed(&self, offset: u64, data: impl Into<Bytes>) {
+        self.is_writer_killed.set(true);
+        assert_eq!(self.write(offset, data).await, Err(Error::Interrupted));
     }
 
     /// A write whose system call the node cannot look at.
@@ -363,9 +387,13 @@ impl File {
         let piece = || {
             InMemory(Vec::from_iter(pages.iter().map(|(it, part)| it.bytes(part.clone()))).concat().into())
         };
-        let written = thread
-            .ask(async |vfs, origin| vfs.write(origin, inode.vnode, fh, at, piece(), flags).await)
-            .await;
+        let written = if self.is_writer_killed.take() {
+            thread.linux.has_gap.set(true);
+            inode.is_partly_expired.set(true);
+            Err(Error::Interrupted)
+        } else {
+            thread.ask(async |vfs, origin| vfs.write(origin, inode.vnode, fh, at, piece(), flags).await).await
+        };
         written.inspect_err(|_| pages.iter().for_each(|(page, _)| page.is_filled.set(false)))?;
         Ok(len as u64)
     }

@@ -66,6 +66,8 @@ pub struct Linux {
     pub(crate) drop_delay: Cell<Duration>,
     /// The count of `deaths` when a node has last been told so.
     pub(crate) emptied_for: Cell<Option<u64>>,
+    /// A request has been taken back since the node last got one.
+    pub(crate) has_gap: Cell<bool>,
     node: Cell<NodeState>,
     /// How many of the node's processes have died.
     pub(crate) deaths: Cell<u64>,
@@ -114,6 +116,7 @@ impl Linux {
             ended_errands: RefCell::default(),
             drop_delay: Cell::default(),
             emptied_for: Cell::default(),
+            has_gap: Cell::new(false),
             node: Cell::new(NodeState::Dead),
             deaths: Cell::new(0),
             node_changed: Signal::default(),
@@ -180,6 +183,7 @@ impl Linux {
         if state == NodeState::Dead {
             self.deaths.update(|deaths| deaths + 1);
             self.vfs.take();
+            self.has_gap.set(true);
             self.lapse_now();
         }
         self.node.set(state);
@@ -303,6 +307,9 @@ impl Thread {
             return Some(Err(Error::Interrupted));
         };
         self.linux.requests.update(|requests| requests + u64::from(self.origin.errand.is_none()));
+        if self.linux.has_gap.take() {
+            vfs.note_missing_request();
+        }
         for (vnode, lookups) in self.linux.forgets.take() {
             if self.linux.inode(vnode).is_none() {
                 self.linux.inodes.borrow_mut().remove(&vnode);

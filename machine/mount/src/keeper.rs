@@ -6,6 +6,7 @@
 mod bar;
 mod crew;
 mod pace;
+mod remnants;
 mod root;
 mod spiller;
 mod stand_in;
@@ -20,7 +21,7 @@ use std::time::Duration;
 use std::{fs, io, process};
 
 use larkfs_runtime::{Alarm, now};
-use larkfs_vfs::Note;
+use larkfs_vfs::{AccessMode, Note};
 use rustix::event::{PollFd, PollFlags, poll};
 use rustix::net::{RecvFlags, SocketType, recv, sockopt};
 use sd_notify::NotifyState;
@@ -142,17 +143,20 @@ fn note_end_of_node(shared: &Shared) {
 
 fn begin_lapse(Connection { device, shared, .. }: &Connection, sweep: &mut Sweep) {
     shared.slots.in_use().filter(|slot| slot.is_being_filled()).for_each(|Slot { reply, .. }| reply.spoil());
-    let (mut ranks, mut lingering) = (BTreeMap::new(), BTreeSet::new());
+    let (mut ranks, mut lingering, mut storable) = (BTreeMap::new(), BTreeSet::new(), BTreeSet::new());
     for (_, note) in shared.notes.cells() {
         match note {
             Some(Note::Timed(vnode)) => _ = caches::expire(device.0.as_fd(), vnode),
-            Some(Note::Open(open)) if !open.is_directory => _ = ranks.entry(open.vnode).or_default(),
+            Some(Note::Open(open)) if !open.is_directory => {
+                ranks.entry(open.vnode).or_default();
+                storable.extend((open.flags.access == AccessMode::ReadWrite).then_some(open.vnode));
+            }
             Some(Note::Slow(vnode, rank)) => _ = ranks.insert(vnode, rank),
             Some(Note::Lingering(vnode)) => _ = lingering.insert(vnode),
             _ => {}
         }
     }
-    sweep.begin(ranks, lingering);
+    sweep.begin(ranks, lingering, storable);
 }
 
 /// The socket that the node holds until it ends. systemd passes it, or else the node does as standard input.

@@ -120,7 +120,10 @@ impl Vfs {
             && !self.are_rights_on_their_way(vnode)
             && match attr.kind {
                 Kind::Directory => !self.loans.is_revoking_in(vnode) && !self.moves.is_following(vnode),
-                _ => self.pages.of(vnode).is_none_or(|pages| !pages.is_being_swept()),
+                _ => self
+                    .pages
+                    .of(vnode)
+                    .is_none_or(|it| !it.is_being_swept() && !it.writing.remnants.may_exist()),
             }
     }
 
@@ -132,6 +135,7 @@ impl Vfs {
             return Ok(attr);
         };
         // This caller goes on by the kernel's size and pages, whatever it is answered.
+        pages.writing.remnants.purged().await;
         pages.swept().await;
         let (mut settled, began) = (pin!(self.settle_fully(vnode, attr)), self.host.now());
         loop {

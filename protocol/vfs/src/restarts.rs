@@ -69,6 +69,7 @@ impl Vfs {
                     if !open.is_directory {
                         let pages =
                             self.vnodes.with(open.vnode, |_| self.pages.add_handle(open.vnode, open.fh));
+                        self.exposed.add(open.vnode, open.flags);
                         pages.note_present(&WHOLE_FILE);
                         pages.padding.note_cached_handle();
                         if open.flags.access != AccessMode::WriteOnly {

@@ -16,6 +16,7 @@
 //! | `order` | Keeping a write in sight once a reader here has seen it. |
 //! | `pauses` | Keeping calls from beginning, so that a token goes between two of them. |
 //! | `pieces` | Keeping the pieces of a write together. |
+//! | `remnants` | Removing the bytes of cached writes that never arrive. |
 //! | `shares` | Bounding the memory of writes that wait. |
 //! | `stores`, `originals` | Stores to mappings, and what their pages held before. |
 //! | `partings` | Dropping what can be dropped, while dirty pages wait for another machine. |
@@ -35,6 +36,7 @@ mod originals;
 mod partings;
 mod pauses;
 mod pieces;
+mod remnants;
 mod shares;
 mod stores;
 mod strays;
@@ -68,6 +70,8 @@ use self::originals::Originals;
 use self::pauses::Pauses;
 use self::pieces::FirstPiece;
 pub(crate) use self::pieces::Waiter;
+pub(crate) use self::remnants::Exposed;
+use self::remnants::Remnants;
 pub(crate) use self::shares::Shares;
 pub use self::shares::{Payload, SPILLING_BYTES_MAX, UNCOUNTED_BYTES_MAX, UNSPILLED_BYTES_MAX};
 use self::stores::Stores;
@@ -125,6 +129,7 @@ pub(crate) struct Writing {
     pub pauses: Pauses,
     pub queued_fsync: Queued,
     pub queued_touch: Queued,
+    pub remnants: Remnants,
     pub stores: Stores,
     pub strays: Strays,
     /// The thread and the length of the last write, if that is a synchronous one whose `FSYNC` is to come.
@@ -174,7 +179,10 @@ impl Vfs {
         });
         let _held = flags.direct.then(|| pages.writing.strays.hold_safely());
         self.client.note_author(fh.handle(), origin.thread).await;
-        let unanswered = scopeguard::guard((), |()| self.host.spawn(pages.sweep(aim.clone())));
+        let unanswered = scopeguard::guard((), |()| match is_cached {
+            true => self.purge(&pages),
+            false => self.host.spawn(pages.sweep(aim.clone())),
+        });
         let old_end =
             pages.writing.former_ends.lowest().unwrap_or(u64::MAX).min(*self.kernel_sizes(vnode).start());
         let (mut stale, mut _overwriting) = (is_cached.then(|| offset.min(old_end)..aim.end), None);
@@ -415,6 +423,8 @@ impl Vfs {
         self.note_close(&pages, fh);
         pages.writing.closes.note(fh, origin.thread);
         pages.writing.contest.end();
+        // Once a killed writer has ended, its bytes are either in the file or gone.
+        pages.writing.remnants.purged().await;
         self.hear_witnesses(&pages).await;
         let owner = LockOwner { family: LockFamily::Fcntl, id: lock_owner };
         let handle = self.handle_after_stores(vnode, fh).await;

@@ -1,7 +1,7 @@
 """A node is cut off while `ftruncate` holds unsaved stores back, and another machine saves to one of those pages.
 
 The call must wait and succeed, no mapping may show the old byte meanwhile, and both machines' bytes must be kept.
-With `open`, the call is an `open` that empties the file. With `many`, more pages are dirty than the keeper can hide.
+With `path`, the call empties the file by its name, as `open` does. With `many`, more pages are dirty than the keeper can hide.
 """
 
 import sys
@@ -11,11 +11,11 @@ from kernel_cases import PAGE, contents, save
 from mounts import Program
 from studio import cut_off, judge
 
-EMPTIES = "open" in sys.argv
+EMPTIES = "path" in sys.argv
 SIZE, STRIDE = (4000 * PAGE, PAGE) if "many" in sys.argv else (2000 * PAGE, 50 * PAGE)
 NEW_SIZE = 0 if EMPTIES else SIZE - 75 * PAGE - 100
 # Python's own calls would be made again after `EINTR`.
-CALL = "libc.open(path.encode(), os.O_WRONLY | os.O_TRUNC)" if EMPTIES else f"libc.ftruncate(file, {NEW_SIZE})"
+CALL = "libc.truncate(f'/proc/self/fd/{file}'.encode(), 0)" if EMPTIES else f"libc.ftruncate(file, {NEW_SIZE})"
 
 
 def case(cluster: Cluster) -> bool:
@@ -27,7 +27,7 @@ def case(cluster: Cluster) -> bool:
     trimmer(f"libc = ctypes.CDLL(None, use_errno=True); pages[::{STRIDE}] = b's' * {SIZE // STRIDE}")
     assert reader(f"pages[{STRIDE} + 1]") == ord("o"), "the reader has no page"
     with cut_off(cluster, 1):
-        trimmer.begin(f"'success' if {CALL} >= 0 else errno.errorcode[ctypes.get_errno()]")
+        trimmer.begin(f"errno.errorcode[ctypes.get_errno()] if {CALL} else 'success'")
         # This returns only once the absent machine's lease has ended.
         save(there, b"N", STRIDE + 1)
         if not EMPTIES:

@@ -2,12 +2,12 @@
 
 use std::rc::Rc;
 
-use larkfs_kernel::{File, NodeState, Settings};
-use larkfs_vfs::{AccessMode, OpenFlags, Result};
+use larkfs_kernel::{NodeState, Settings};
+use larkfs_vfs::{AccessMode, OpenFlags};
 use larkfs_world::{Computer, World};
 
-use crate::cluster::{LEASE_ENDS, Workstation, cluster_on, flags};
-use crate::steps::{CALL_TIME_MAX, HERE, PAGE, Running, start, start_as};
+use crate::cluster::{LEASE_ENDS, cluster_on, flags};
+use crate::steps::{CALL_TIME_MAX, HERE, PAGE, Running, Scene, at_each_step, start, start_as};
 
 const SIZE: usize = 3 * PAGE + 100;
 
@@ -27,11 +27,7 @@ enum Absence {
 }
 
 /// Each page has a store at byte 1. Another machine `may_save` byte 2 of the first meanwhile.
-fn truncate_amid_absence(
-    size: usize,
-    may_save: bool,
-    call: fn(&Workstation, Rc<File>, u64) -> Running<Result<()>>,
-) {
+fn truncate_amid_absence(size: usize, may_save: bool) {
     for (is_recent, absence) in [false, true]
         .into_iter()
         .flat_map(|it| [Absence::Pause, Absence::Cut, Absence::Deafness].map(|absence| (it, absence)))
@@ -57,7 +53,8 @@ fn truncate_amid_absence(
                 stations[..HERE].iter().for_each(|it| world.cut_one_way(&it.computer, &here.computer))
             }
         }
-        let truncated = call(here, file.clone(), size as u64);
+        let trimmed = file.clone();
+        let truncated = start(here, async move { trimmed.truncate(size as u64).await });
         world.run_for(LEASE_ENDS);
         assert_eq!(*truncated.0.borrow(), None, "the call has not waited");
         if may_save {
@@ -81,26 +78,32 @@ fn truncate_amid_absence(
     }
 }
 
-fn ftruncate(here: &Workstation, file: Rc<File>, size: u64) -> Running<Result<()>> {
-    start(here, async move { file.truncate(size).await })
-}
-
 const SIZES: [usize; 4] = [PAGE, PAGE + 50, SIZE + 50, SIZE + 2 * PAGE];
 
 #[test]
 fn a_truncation_waits_out_an_absence_and_keeps_the_stores() {
-    SIZES.into_iter().for_each(|size| truncate_amid_absence(size, false, ftruncate))
+    SIZES.into_iter().for_each(|size| truncate_amid_absence(size, false))
 }
 
 #[test]
 fn the_pages_that_it_has_held_back_undo_no_later_save() {
-    SIZES.into_iter().for_each(|size| truncate_amid_absence(size, true, ftruncate))
+    SIZES.into_iter().for_each(|size| truncate_amid_absence(size, true))
 }
 
 #[test]
-fn so_does_an_open_that_empties_the_file() {
-    truncate_amid_absence(0, false, |here, _, _| {
+fn an_open_that_empties_the_file_waits_too() {
+    at_each_step(|scene @ &Scene { world, here, there, path, .. }| {
+        there.save(path, [9; SIZE]);
+        let file = scene.open(flags(AccessMode::ReadWrite));
+        let file = scene.finish(start(here, async { file.store(1, &[1]).await.map(|()| file).unwrap() }));
         let emptying = OpenFlags { truncate: true, ..flags(AccessMode::WriteOnly) };
-        start_as(here, 0, async move |it| it.open("file", emptying).await.map(drop))
+        let (stop, opened) = scene.stop(async move |it| it.open(path, emptying).await.map(drop));
+        world.isolate(&here.computer);
+        drop(stop);
+        world.run_for(LEASE_ENDS);
+        world.heal();
+        assert_eq!(scene.finish(opened), Ok(()));
+        assert_eq!(scene.finish(start(here, file.close())), Ok(()));
+        assert_eq!(there.run(async move |it| it.stat(path).await.unwrap().size), 0);
     })
 }

@@ -20,6 +20,7 @@ mod partings;
 mod quotas;
 mod races;
 mod records;
+mod remnants;
 mod resizers;
 mod retirements;
 mod rights;

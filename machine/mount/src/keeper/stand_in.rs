@@ -15,6 +15,7 @@ use larkfs_vfs::{Fh, OpenReply, SPILLING_BYTES_MAX, UNSPILLED_BYTES_MAX, Vnode};
 use rustix::io::Errno;
 
 use super::LOOK_INTERVAL;
+use super::remnants::{Remnants, spoil_write_backs};
 use super::root::write_pages;
 use super::spiller::Spiller;
 use super::sweep::Sweep;
@@ -30,13 +31,14 @@ const SPILLING_FROM_BYTES: usize = 32 << 20;
 const REQUESTS_PER_ROUND_MAX: usize = 256;
 
 pub(super) struct StandIn<'a> {
-    connection: &'a Connection,
+    connection: &'a Arc<Connection>,
     me: Holder,
     buffer: Vec<u8>,
     next_look: Instant,
     /// The last lapse that has met a dirty page.
     dirty_lapse: u64,
     copies_write_backs: bool,
+    remnants: Remnants,
     spiller: Spiller,
     /// Of the long writes in the spool.
     unspilled_bytes: usize,
@@ -51,6 +53,7 @@ impl StandIn<'_> {
             next_look: now(),
             dirty_lapse: 0,
             copies_write_backs: copies_write_backs(),
+            remnants: Remnants::default(),
             spiller: Spiller::start(connection.clone())?,
             unspilled_bytes: 0,
         })
@@ -65,6 +68,7 @@ impl StandIn<'_> {
                 .slots
                 .spool_orphans(|holder| matches!(holder, Holder::Keeper(process) if is_gone(process)));
             self.connection.nodes_bell.ring();
+            self.remnants.forget_answered(self.connection);
         }
         let (mut waiting_bytes, mut write_backs) = (BTreeMap::new(), Vec::new());
         let bytes_max = SPILLING_BYTES_MAX.min(UNSPILLED_BYTES_MAX + self.connection.backlog.bytes());
@@ -85,7 +89,7 @@ impl StandIn<'_> {
             } else if slot.holder() != Holder::Spool {
                 continue;
             } else if now() >= shared.refusing_from.get() || closes_own_file(&request) {
-                self.refuse(slot, &request, Errno::NOTCONN);
+                self.refuse_cleanly(slot, &request, Errno::NOTCONN, sweep);
             } else if request.header.opcode == op::SYNCFS {
                 // Otherwise every `sync` on the machine would wait for the node.
                 self.refuse(slot, &request, Errno::IO);
@@ -94,8 +98,10 @@ impl StandIn<'_> {
                 && !slot.is_spilled()
                 && exceeds_share(&request)
             {
-                self.refuse(slot, &request, Errno::NOMEM);
+                self.refuse_cleanly(slot, &request, Errno::NOMEM, sweep);
             } else if looks && is_forsaken(&request) || slot.is_untouched() && is_in_the_way {
+                // A killed write may take effect, so it waits for no drop.
+                self.remnants.remove(self.connection, sweep, &request);
                 self.refuse(slot, &request, Errno::INTR);
             } else if is_in_the_way {
                 // A node has died with it, and the next would call it in doubt too.
@@ -117,7 +123,7 @@ impl StandIn<'_> {
     }
 
     fn collect(&mut self) -> bool {
-        let Connection { device, shared, memory, nodes_bell, backlog, .. } = self.connection;
+        let Connection { device, shared, memory, nodes_bell, backlog, .. } = &**self.connection;
         for _ in 0..REQUESTS_PER_ROUND_MAX {
             // The bar, and often the sweep, wait for requests that lie behind the writes.
             if backlog.is_worth_a_wait(now()) && shared.is_swept() {
@@ -147,7 +153,7 @@ impl StandIn<'_> {
 
     /// The node will get it before anything that this answer leads to.
     fn answer_write_back(&self, slot: &Slot, request: &Request, sweep: &mut Sweep) {
-        let (Connection { device, shared, .. }, unique) = (self.connection, request.header.unique);
+        let (Connection { device, shared, .. }, unique) = (&**self.connection, request.header.unique);
         // Only once it is pending has the kernel copied all of it.
         if device.is_pending(unique)
             && let Some(request) = slot.request().filter(|it| it.header.unique == unique)
@@ -177,8 +183,18 @@ impl StandIn<'_> {
         }
     }
 
+    /// A cached write is refused in a later round, once nothing is left of it.
+    fn refuse_cleanly(&mut self, slot: &Slot, request: &Request, errno: Errno, sweep: &Sweep) {
+        if self.remnants.remove(self.connection, sweep, request) {
+            if request.is_cached_write() {
+                spoil_write_backs(self.connection, self.me, slot, request);
+            }
+            self.refuse(slot, request, errno);
+        }
+    }
+
     fn refuse(&self, slot: &Slot, request: &Request, errno: Errno) {
-        let (Connection { device, shared, .. }, unique) = (self.connection, request.header.unique);
+        let (Connection { device, shared, .. }, unique) = (&**self.connection, request.header.unique);
         let must_take_effect = match request.header.opcode {
             _ if closes_own_file(request) => false,
             op::RELEASE | op::RELEASEDIR => true,
@@ -206,7 +222,7 @@ impl StandIn<'_> {
 
     /// False if the node has taken the request.
     fn discard(&self, slot: &Slot, request: &Request) -> bool {
-        let Connection { shared, memory, nodes_bell, .. } = self.connection;
+        let Connection { shared, memory, nodes_bell, .. } = &**self.connection;
         if !slot.pass(Holder::Spool, self.me) {
             return false;
         }

@@ -28,7 +28,7 @@ use crate::dirty_limit::HIDDEN_BYTES_MAX;
 use crate::linux::caches::drop_pages;
 use crate::linux::callers::this_thread;
 use crate::shared::{Slot, Slots};
-use crate::wire::abi::{self, ReadIn, WriteIn, op};
+use crate::wire::abi::{ReadIn, WriteIn, op};
 use crate::wire::{Device, Request};
 
 const STACK_BYTES: usize = 64 * 1024;
@@ -93,6 +93,8 @@ pub(super) struct Sweep {
     /// The requests that it has gone round.
     avoided: BTreeSet<u64>,
     lingering: BTreeSet<Vnode>,
+    /// The files that are open for reading and writing.
+    storable: BTreeSet<Vnode>,
     anchors: BTreeMap<Vnode, u64>,
     /// A drop has stuck beside a truncation.
     is_held_back: bool,
@@ -102,12 +104,13 @@ pub(super) struct Sweep {
 
 impl Sweep {
     pub fn new(device: Device) -> Sweep {
-        let (work, avoided, lingering, anchors, is_held_back, lacks_threads) = Default::default();
+        let (work, avoided, lingering, storable, anchors, is_held_back, lacks_threads) = Default::default();
         Sweep {
             device,
             work,
             avoided,
             lingering,
+            storable,
             anchors,
             is_held_back,
             lacks_threads,
@@ -116,7 +119,12 @@ impl Sweep {
     }
 
     /// Takes the place of any earlier one.
-    pub fn begin(&mut self, ranks: BTreeMap<Vnode, u8>, lingering: BTreeSet<Vnode>) {
+    pub fn begin(
+        &mut self,
+        ranks: BTreeMap<Vnode, u8>,
+        lingering: BTreeSet<Vnode>,
+        storable: BTreeSet<Vnode>,
+    ) {
         let whole = |(vnode, rank)| Piece {
             rank,
             vnode,
@@ -132,7 +140,7 @@ impl Sweep {
         self.avoided.clear();
         (self.is_held_back, self.lacks_threads) = (false, false);
         self.anchors.retain(|_, &mut unique| self.device.is_pending(unique));
-        (self.lingering, self.began) = (lingering, Instant::now());
+        (self.lingering, self.storable, self.began) = (lingering, storable, Instant::now());
     }
 
     /// Whether a pending write-back is its file's anchor. A truncation would wait for that, and hold back all the others.
@@ -233,6 +241,14 @@ impl Sweep {
         lock(&self.work).running.values().any(is_stuck)
     }
 
+    /// A drop that the sweep does not wait for. False if there is no thread for it.
+    pub fn drop_apart(&self, vnode: Vnode, bytes: Range<u64>, then: impl FnOnce() + Send + 'static) -> bool {
+        self.spawn(move |device, _| {
+            drop_pages(device.0.as_fd(), vnode, bytes);
+            then()
+        })
+    }
+
     pub fn has_threads(&self) -> bool {
         Arc::strong_count(&self.work) > 1
     }
@@ -252,7 +268,13 @@ impl Sweep {
         {
             lock(&self.work).leave_out(vnode, &locked);
             // A write's page is locked only if it was not up to date. A fill's header may have been read before it was spoilt.
-            if !request.is_fill() || slot.is_being_filled() || !self.device.is_pending(unique) {
+            // And a failed write can have left a page unfilled that is still mapped.
+            let may_be_mapped = locked.end - locked.start == page_bytes() && self.storable.contains(&vnode);
+            if !request.is_fill()
+                || may_be_mapped
+                || slot.is_being_filled()
+                || !self.device.is_pending(unique)
+            {
                 self.spawn(move |device, _| drop_pages(device.0.as_fd(), vnode, locked));
             }
         }
@@ -347,21 +369,18 @@ impl Piece {
 }
 
 /// The pages that a request may keep locked until it is answered.
-fn locked_by(request: &Request) -> Option<Range<u64>> {
+pub(super) fn locked_by(request: &Request) -> Option<Range<u64>> {
     let ReadIn { offset, size, .. } = request.peek()?;
     let (end, page) = (offset + u64::from(size), page_bytes());
     if request.is_fill() {
         return Some(offset..end.next_multiple_of(page));
     }
-    let is_cached =
-        |WriteIn { write_flags, .. }| write_flags & (abi::WRITE_LOCKOWNER | abi::WRITE_CACHE) == 0;
     let last = end.checked_sub(1)? / page * page;
     let is_partial = offset > last || end < last + page;
-    (request.header.opcode == op::WRITE && request.peek().is_some_and(is_cached) && is_partial)
-        .then_some(last..last + page)
+    (request.is_cached_write() && is_partial).then_some(last..last + page)
 }
 
-fn page_bytes() -> u64 {
+pub(super) fn page_bytes() -> u64 {
     rustix::param::page_size() as u64
 }
 

@@ -63,12 +63,16 @@ pub fn evict(file: BorrowedFd, bytes: &Range<u64>) -> io::Result<()> {
     Ok(fadvise(file, bytes.start - bytes.start % page_size() as u64, len, Advice::DontNeed)?)
 }
 
+/// No length means the rest of the file. Returns whether it has succeeded.
 #[expect(unsafe_code)]
-pub fn write_pages(file: BorrowedFd, waits: bool) {
+pub fn write_pages(file: BorrowedFd, offset: u64, len: Option<NonZero<i64>>, waits: bool) -> bool {
+    let (offset, len) = (offset.cast_signed(), len.map_or(0, NonZero::get));
     let waiting =
         if waits { libc::SYNC_FILE_RANGE_WAIT_BEFORE | libc::SYNC_FILE_RANGE_WAIT_AFTER } else { 0 };
     // SAFETY: this call has no pointer.
-    unsafe { libc::sync_file_range(file.as_raw_fd(), 0, 0, libc::SYNC_FILE_RANGE_WRITE | waiting) };
+    unsafe {
+        libc::sync_file_range(file.as_raw_fd(), offset, len, libc::SYNC_FILE_RANGE_WRITE | waiting) == 0
+    }
 }
 
 /// `file` must have direct I/O. Linux looks for write-backs before it looks at the buffer, so no `READ` is ever sent.

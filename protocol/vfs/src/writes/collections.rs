@@ -32,6 +32,9 @@ impl Vfs {
         async move {
             let collected = async {
                 swept.await;
+                if has_witnesses {
+                    pages.writing.remnants.note_recall();
+                }
                 if pages.may_have_stores() {
                     vfs.collect_write_backs(&pages).await;
                 }
@@ -55,7 +58,7 @@ impl Vfs {
         }
     }
 
-    async fn collect_write_backs(&self, pages: &FilePages) {
+    pub(super) async fn collect_write_backs(&self, pages: &FilePages) {
         if self.kernel.abilities().copies_write_backs {
             Box::pin(self.await_release_of_copies(pages)).await;
         }

@@ -82,7 +82,12 @@ impl Vfs {
             }
         };
         // No page is written back during a truncation, which may be waiting for this sweep, and which dismisses all witnesses.
-        let is_in_vain = || is_too_late() || pages.writing.stores.are_held_back();
+        // Nor is one that a failed write has left unfilled, while the next write waits for this sweep.
+        let is_in_vain = || {
+            is_too_late()
+                || pages.writing.stores.are_held_back()
+                || pages.is_changing() && pages.writing.remnants.may_be_locked()
+        };
         select(pin!(call), pin!(self.look_until(is_in_vain))).await;
         drop(turn);
         sweep.await;
