@@ -28,8 +28,8 @@ Linux writes no page back until a truncation is answered, so a lapse could not d
 Two sleeping threads in the keeper for each such page, and up to three more for a page that stands alone, until the node is back. The manager's record has one more entry for a listed writer that truncates. No format changes.
 
 ## What is left (N750)
-The keeper stops at 5,000 threads, since it could not start more within its half second. A mount may have 230 MiB dirty, which would take 118,000.
-So from Linux 6.16, a truncation beside more than about 8 MiB of unsaved stores, or 4 MiB of scattered ones, is still refused. It gives `EINTR` only if no node has taken it, and otherwise `EIO`, as in a crash.
+The keeper has half a second. On four busy cores it hid 500 adjacent pages in 0.09 s, with 1,140 threads, and 2,000 in 0.40 s, with 4,540. 500 scattered ones took 0.38 s and 1,921 threads. A mount may have 59,000 dirty.
+So it stops at 2,048 threads, or at 256 after 0.2 s. From Linux 6.16, a truncation beside hundreds of dirty pages can thus still be refused. It gives `EINTR` only if no node has taken it, and otherwise `EIO`, as in a crash.
 To leave the pages in sight instead would give old bytes with no error.
 
 ## Wrong guesses

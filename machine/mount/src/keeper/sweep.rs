@@ -46,8 +46,11 @@ const TRUNCATION_IN_THE_WAY_AFTER: Duration = Duration::from_millis(100);
 const TRUNCATION_IN_THE_WAY_AFTER_LOOKS: u32 = 50;
 const STUCK_THREADS_MAX: usize = 256;
 const SPARE_STARTS_PER_LOOK_MAX: usize = 128;
-/// More could not be started well within the margin. Each page that a truncation holds back takes two.
-const THREADS_BESIDE_TRUNCATIONS_MAX: usize = 5000;
+/// Each page that a truncation holds back takes two or more. If they cannot be hidden, the rest of the margin is needed to write them.
+const THREADS_BESIDE_TRUNCATIONS_MAX: usize = 2048;
+const HIDING_TIME_MAX: Duration = Duration::from_millis(200);
+/// A sweep with no more threads than this is slow for another reason.
+const FEW_THREADS_MAX: usize = 256;
 /// Beyond this an anchor would stay in sight, which [`crate::dirty_limit`] prevents.
 const HIDING_THREADS_MAX: usize = 12 * 1024;
 /// Long anchors leave the rest to those of one page. Programs can overshoot the limit a little.
@@ -96,15 +99,15 @@ pub(super) struct Sweep {
     /// The files that are open for reading and writing.
     storable: BTreeSet<Vnode>,
     anchors: BTreeMap<Vnode, u64>,
-    /// A drop has stuck beside a truncation.
-    is_held_back: bool,
+    /// When a drop has first stuck beside a truncation.
+    held_back_at: Option<Instant>,
     lacks_threads: bool,
     began: Instant,
 }
 
 impl Sweep {
     pub fn new(device: Device) -> Sweep {
-        let (work, avoided, lingering, storable, anchors, is_held_back, lacks_threads) = Default::default();
+        let (work, avoided, lingering, storable, anchors, held_back_at, lacks_threads) = Default::default();
         Sweep {
             device,
             work,
@@ -112,7 +115,7 @@ impl Sweep {
             lingering,
             storable,
             anchors,
-            is_held_back,
+            held_back_at,
             lacks_threads,
             began: Instant::now(),
         }
@@ -138,7 +141,7 @@ impl Sweep {
         work.queue(ranks.into_iter().map(whole));
         work.running.clear();
         self.avoided.clear();
-        (self.is_held_back, self.lacks_threads) = (false, false);
+        (self.held_back_at, self.lacks_threads) = (None, false);
         self.anchors.retain(|_, &mut unique| self.device.is_pending(unique));
         (self.lingering, self.storable, self.began) = (lingering, storable, Instant::now());
     }
@@ -216,13 +219,15 @@ impl Sweep {
         drop(work);
         let failures = (0..starts).filter(|_| !self.spawn(drop_pieces)).count();
         lock(&self.work).threads_starting -= failures;
-        self.is_held_back |= newly_stuck > 0;
-        self.lacks_threads |= failures > 0 || Arc::strong_count(&self.work) > THREADS_BESIDE_TRUNCATIONS_MAX;
+        self.held_back_at = self.held_back_at.or((newly_stuck > 0).then_some(now));
+        let is_late = self.held_back_at.is_some_and(|at| now - at > HIDING_TIME_MAX);
+        let threads_max = if is_late { FEW_THREADS_MAX } else { THREADS_BESIDE_TRUNCATIONS_MAX };
+        self.lacks_threads |= failures > 0 || Arc::strong_count(&self.work) > threads_max;
         false
     }
 
     pub fn is_held_back(&self) -> bool {
-        self.is_held_back
+        self.held_back_at.is_some()
     }
 
     /// Whether a truncation of this file holds back more pages than can be hidden.
