@@ -1,11 +1,11 @@
-"""A job is killed while its cached `write` is queued, so that Linux takes the request back. Another program has that page mapped.
+"""A job is killed while its cached `write` is queued, and Linux takes that back. Another program maps the page.
 
 | Argument | What must hold afterwards |
 |---|---|
 | `bytes` | The mapping shows what the file has. |
-| `store` | A later store survives a `read`. Only kernels before 7.3 can break that. |
+| `store` | A later store survives a `read`. That shows only before Linux 7.3. |
 | `witness` | The killed bytes do not pass for direct input, which would fail the file when another machine writes it. |
-| `copy` | An earlier store survives a `sendfile` that the node hears of first. Only kernels before 7.3 can break that. |
+| `copy` | An earlier store survives a `sendfile` that the node hears of first. That shows only before Linux 7.3. |
 """
 
 import os
@@ -19,7 +19,7 @@ from kernel_cases import PAGE, contents, save
 from mounts import Program, judge
 
 KILLED_AT, TRIES_MAX = 2048, 20
-# The job shares its parent's descriptors, and has no mapping, so its death writes no page back.
+# The job shares its parent's descriptors and has no mapping, so its death writes no page back.
 CLONE = f"ctypes.PyDLL(None).syscall({ {'x86_64': 56, 'aarch64': 220}[os.uname().machine] }, 0x400 | 17, 0, 0, 0, 0)"
 
 
@@ -29,7 +29,7 @@ def await_sleep(process: int) -> None:
 
 
 def kill_a_write(cluster: Cluster, owner: Program, writer: Program, copier: Program) -> bool:
-    """False if Linux has made the write wait before it got to the page, as it does beside one of the node's own calls."""
+    """False if Linux has made the write wait before it got to the page, as beside one of the node's own calls."""
     node = cluster.processes[0].pid
     assert writer("os.pwrite(file, b'w', 4096)") == 1, "a plain write has failed"
     if "copy" in sys.argv:

@@ -1,7 +1,8 @@
 """A node is cut off while `ftruncate` holds unsaved stores back, and another machine saves to one of those pages.
 
 The call must wait and succeed, no mapping may show the old byte meanwhile, and both machines' bytes must be kept.
-With `path`, the call empties the file by its name, as `open` does. With `many`, more pages are dirty than the keeper can hide.
+With `path`, the call empties the file by its name, as `open` does.
+With `many`, more pages are dirty than the keeper can hide.
 """
 
 import sys

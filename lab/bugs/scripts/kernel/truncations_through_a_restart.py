@@ -47,7 +47,8 @@ def case(cluster: Cluster) -> bool:
         say("a job ends with", end, "and its file has the store", stored)
         # A store after the stop gives `SIGBUS`.
         if not (STOPS and end == "ended with -7"):
-            is_broken |= end not in ([("ENOTCONN", stored), ("ENOTCONN", stored - 1)] if STOPS else [(None, stored - 1)])
+            allowed = [("ENOTCONN", stored), ("ENOTCONN", stored - 1)] if STOPS else [(None, stored - 1)]
+            is_broken |= end not in allowed
     return is_broken
 
 

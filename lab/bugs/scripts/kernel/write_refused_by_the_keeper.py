@@ -1,4 +1,4 @@
-"""A node has been stopped, and a `write` of a whole page gives `ENOTCONN`. Neither a mapping nor the file may get its bytes."""
+"""A `write` of a whole page gives `ENOTCONN` on a stopped node. Neither a mapping nor the file may get its bytes."""
 
 from common import Cluster, say
 from kernel_cases import PAGE, contents, save
