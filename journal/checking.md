@@ -1887,6 +1887,7 @@ A model that wrote none of these changes read each. None is looser.
 | `readers_before_a_writer.py`, `store_writes_zeroes.py` | Each has a form with twins, which is open. The first kills its programs once it has failed. | As strict. The old forms keep their limits and workloads. |
 | N442's test in `locks.rs` | It has two more forms. | Stricter. |
 | `upgrades.rs` | It opens the disks of level 8, with a restore under way. | Stricter. |
+| `restore_in_place_overwrites_a_save.py` | It reads and writes through two descriptors. One that does both could be mapped, and a restore now refuses such a file ([N739](bugs/N739-J6-a-restore-and-a-save-made-a-mix.md)). Its demands are the same. | To be checked. |
 | `the_doctor_needs_no_options` in `packaging/test` | The finding about a virtual machine must be a note, and the rest `ok` as before. | As strict. Any warning still fails it. |
 | The rest of `packaging/test` | Machines run with and without twins, and go back to the former package across a reboot too. | Stricter. |
 | The model of Linux in `lab/kernel` | Before 6.16 a write-back is a copy, which `close`, `fsync`, `fallocate` and direct I/O hold back. No write-back dies with the errand that has caused it. | To be checked. |

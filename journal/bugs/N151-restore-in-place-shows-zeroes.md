@@ -25,4 +25,4 @@ If a later step is refused although nobody has written the file, as when the sna
 A mark between all steps was rejected: it would give `EIO` to everybody who renames its directory during a restore that meets no fault. One change for the whole file would hold the node's lock for too long.
 The cost is one more row in each step of a file of over 128 pieces, and one scan for each term. Both tests in `reversions.rs` fail without the row.
 
-A save that lands before the new manager's next step still overtakes the restore, as it does with no crash, and then no command is left to say so. Modes and extended attributes are set by the command, and so are not finished.
+A save could still overtake it, until [J6](N739-J6-a-restore-and-a-save-made-a-mix.md) was fixed. Modes and extended attributes are set by the command, and so are not finished.

@@ -56,7 +56,7 @@ use futures::{StreamExt, stream};
 use larkfs_base::{Ino, LeaseId, Recent, ShardId, Timestamp};
 use larkfs_host::{Host, Signal};
 use larkfs_map::{HeldLease, View};
-use larkfs_meta::{ListShown, Router, Serial, Token};
+use larkfs_meta::{HasOpenSave, ListShown, Router, Serial, Token};
 
 use self::calls::ShardSession;
 pub(crate) use self::calls::{Order, Waiter, inode_in};
@@ -160,6 +160,8 @@ impl Session {
         });
         let pinner = session.clone();
         view.rpc().serve(move |_, which| std::future::ready(pinner.0.pins.answer(which)));
+        let files = session.0.files.clone();
+        view.rpc().serve(move |_, HasOpenSave(ino)| std::future::ready(files.has_open_save(ino)));
         session.serve_older_askers();
         view.host().spawn(session.clone().watch_lease());
         session

@@ -74,6 +74,7 @@ impl Guest {
                     self.check_reached(if is_undo { Epoch::END } else { *snapshot }, ino).await?
                 }
             }
+            Request::Ask(_, _, Question::IsBeingSaved(ino)) => self.check_reached(Epoch::END, *ino).await?,
             Request::Ask(_, snapshot, Question::Lookup(dir, _)) => {
                 self.check(*snapshot, *dir, SEARCH).await?
             }

@@ -90,6 +90,11 @@ impl History {
         self.is_true(Request::HasNewName(snapshot, ino)).await
     }
 
+    /// See [`Question::IsBeingSaved`].
+    pub async fn is_being_saved(&self, ino: Ino) -> Result<bool> {
+        self.is_true(Request::Ask(ino.shard(), Epoch::END, Question::IsBeingSaved(ino))).await
+    }
+
     pub(crate) async fn is_true(&self, request: Request) -> Result<bool> {
         Ok(unpack!(self.request(request).await?, Truth))
     }

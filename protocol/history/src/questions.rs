@@ -34,6 +34,8 @@ pub enum Question {
     HasLosses,
     /// See [`Past::last_rights`]. Since level 7.
     LastRights(Ino),
+    /// See [`Manager::is_being_saved`]. Since level 9.
+    IsBeingSaved(Ino),
 }
 
 #[derive(Serialize, Deserialize)]
@@ -91,8 +93,10 @@ async fn answer(manager: Rc<Manager>, ask: AskPast) -> Result<Result<Answer>, Re
     if needs_quorum {
         manager.barrier().await?;
     }
-    if let Question::Extents(ino, _) = question {
-        manager.seal_contents(ino).await?;
+    match question {
+        Question::Extents(ino, _) => manager.seal_contents(ino).await?,
+        Question::IsBeingSaved(ino) => return Ok(Ok(Answer::Truth(manager.is_being_saved(ino).await?))),
+        _ => {}
     }
     let (mut question, mut pages) = (question, 1);
     loop {
@@ -128,6 +132,7 @@ fn read(manager: &Manager, state: State<'_>, snapshot: Epoch, question: &Questio
         Question::SearchNames(inos, from) => Answer::Links(past.names_of(inos, from.as_ref())),
         Question::HasLosses => Answer::Truth(state.loss_summary().has_records()),
         Question::LastRights(ino) => Answer::Versions(vec![past.last_rights(*ino)]),
+        Question::IsBeingSaved(_) => return Err(Refusal::Invalid.into()),
     })
 }
 

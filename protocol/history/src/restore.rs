@@ -271,7 +271,10 @@ impl<'a, M: Mount> Restore<'a, M> {
                 present: case.present.as_ref().map(|it| it.attr.ino),
                 old: &case.old,
             };
-            let remedy = case.remedy();
+            let remedy = match case.remedy() {
+                Remedy::SetAttributes if self.may_have_new_name(&case).await => Remedy::Overwrite,
+                remedy => remedy,
+            };
             let outcome = match (&remedy, revived) {
                 (Remedy::None, _) => Ok(Outcome::Unchanged),
                 (Remedy::SetAttributes, _) => {
@@ -292,6 +295,17 @@ impl<'a, M: Mount> Restore<'a, M> {
                 }
                 (Remedy::Revive, Err(refusal)) => Err(refusal.to_string()),
             };
+            // The old files that would come back into it may have relied on its old rights.
+            let is_too_open = case.is_directory()
+                && remedy == Remedy::SetAttributes
+                && case.present.as_ref().is_some_and(|it| it.may_show_more_than(&case.old));
+            if is_too_open && let Err(error) = &outcome {
+                let why = format!(
+                    "{error}; it may be open to more users than it was, so nothing in it is restored"
+                );
+                self.mount.report(&path, Outcome::Failed(why));
+                continue;
+            }
             self.mount.report(&path, outcome.unwrap_or_else(Outcome::Failed));
             let is_new = remedy == Remedy::Revive;
             let present = if is_new { revived.ok() } else { case.present.as_ref().map(|it| it.attr.ino) };
@@ -300,6 +314,12 @@ impl<'a, M: Mount> Restore<'a, M> {
             }
         }
         Ok(below)
+    }
+
+    /// Of a file that lives on. Its attributes are then those of the new name too, and must stay.
+    async fn may_have_new_name(&self, case: &Case) -> bool {
+        let is_linked = !case.is_directory() && case.present.as_ref().is_some_and(|it| it.attr.nlink > 1);
+        is_linked && self.history.has_new_name(self.snapshot, case.old.attr.ino).await != Ok(false)
     }
 
     /// A revival reads nothing, so it would not notice a loss. Where none is suspected, only what would displace a file is

@@ -211,6 +211,10 @@ impl Node {
             Request::Ask(_, snapshot, Question::Extents(ino, after)) => {
                 Answer::Extents(self.extents(snapshot, ino, after, false).await?)
             }
+            // An older manager cannot tell, and to refuse would stop all restores during an upgrade.
+            Request::Ask(_, _, Question::IsBeingSaved(_)) if !view.map().allows(larkfs_base::Level(9)) => {
+                Answer::Truth(false)
+            }
             Request::Ask(shard, snapshot, question) => self.ask(shard, snapshot, question, false).await?,
             Request::Read { snapshot, ino, range, class } => {
                 Answer::Pieces(self.read(snapshot, ino, range, class).await?)

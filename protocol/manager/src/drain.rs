@@ -128,17 +128,26 @@ impl Manager {
 
     /// The default mount saves for no recall. A writer whose lease ends meanwhile is judged by the mark that it leaves.
     async fn have_saved(&self, ino: Ino, &ListedWriter { lease, run, .. }: &ListedWriter) -> bool {
-        let save = SaveWrites { ino, run };
+        self.ask_while_present(lease, ino, &SaveWrites { ino, run }).await.unwrap_or(true)
+    }
+
+    /// `None` once the lease has ended.
+    pub(crate) async fn ask_while_present<R: Request>(
+        &self,
+        lease: LeaseId,
+        ino: Ino,
+        request: &R,
+    ) -> Option<R::Reply> {
         loop {
             let ended = pin!(self.view.map_changed().wait_until(|| self.view.has_expired(lease)));
-            let answered = pin!(self.reach_within(SAVE_TIME_MAX, lease.node, &save));
-            if let Either::Right((Some(is_saved), _)) = select(ended, answered).await {
-                return is_saved;
+            let answered = pin!(self.reach_within(SAVE_TIME_MAX, lease.node, request));
+            if let Either::Right((Some(reply), _)) = select(ended, answered).await {
+                return Some(reply);
             }
-            // This ends only once the writer can be reached, or counts as absent.
+            // This ends only once the node can be reached, or counts as absent.
             self.recall([(lease, vec![Token::Unsaved(ino)])].into()).await;
             if self.view.has_expired(lease) {
-                return true;
+                return None;
             }
         }
     }

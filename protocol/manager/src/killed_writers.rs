@@ -102,7 +102,7 @@ impl Manager {
         }
     }
 
-    async fn live_writers(&self, ino: Ino, except: Option<NodeId>) -> Vec<LeaseId> {
+    pub(crate) async fn live_writers(&self, ino: Ino, except: Option<NodeId>) -> Vec<LeaseId> {
         self.tip(|state| self.live_writers_in(state, ino, except)).await
     }
 

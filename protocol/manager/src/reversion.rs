@@ -1,12 +1,15 @@
 //! Restoring a file in place, unless it has been written meanwhile. No system call can demand that.
 //!
-//! To every client, each step is as if another node had emptied the file and written it anew.
+//! A reversion and a save exclude each other. It does not begin while the file is being saved, and it has
+//! the file's turn from its first step to its last. So to every client it is one truncation, which leaves the old contents.
 
 use std::rc::Rc;
+use std::time::Duration;
 
-use larkfs_base::{Epoch, Ino, LeaseId, NodeId};
+use futures::future::join_all;
+use larkfs_base::{Epoch, Ino, LeaseId, Level, NodeId};
 use larkfs_host::rpc::{Method, Request, Service};
-use larkfs_meta::{Caller, Change, Redirect, Refusal, SetAttr, Submit};
+use larkfs_meta::{Caller, Change, HasOpenSave, Redirect, Refusal, SetAttr, Submit, Token, WriteMode};
 use larkfs_shard::{Obstacle, Reversion};
 use serde::{Deserialize, Serialize};
 
@@ -15,13 +18,16 @@ use crate::{Failure, Manager};
 
 /// Nodes are numbered from 1. No client has made this change, so none is spared a recall.
 const NOBODY: LeaseId = LeaseId { node: NodeId(0), epoch: 0 };
+/// A node hears of the last `close` only after that has returned, and stays listed for a second after an append.
+const CLOSING_TIME_MAX: Duration = Duration::from_secs(2);
 
 /// Since level 7. If it is repeated, it goes on from where it was.
 #[derive(Debug, Clone, Serialize, Deserialize)]
 pub struct Revert {
     pub snapshot: Epoch,
     pub ino: Ino,
-    /// If the file has been written since it had this version, this fails with [`Refusal::Overtaken`].
+    /// If the file has been written since it had this version, this fails with [`Refusal::Overtaken`]. If it
+    /// [is being saved](Manager::is_being_saved), it fails with [`Refusal::HasWriters`].
     pub version: u64,
     /// See [`Submit::stamp`].
     pub stamp: u64,
@@ -39,6 +45,29 @@ impl Manager {
     pub(crate) async fn revert(self: Rc<Self>, request: Revert) -> <Revert as Request>::Reply {
         let Revert { snapshot, ino, version, stamp, caller, .. } = request;
         self.carry_out(&Reversion { snapshot, ino, version, caller }, Some(stamp)).await
+    }
+
+    /// Whether a program on a live node may be amid a save of the file: that node [says so](HasOpenSave), or is listed as a writer.
+    pub async fn is_being_saved(self: &Rc<Self>, ino: Ino) -> Result<bool, Redirect> {
+        let has_writers = async || !self.live_writers(ino, None).await.is_empty();
+        if has_writers().await {
+            self.clone().drain(ino, NOBODY).await?;
+        }
+        let mut savers = Vec::new();
+        if self.view.map().allows(Level(9)) {
+            savers.extend(self.audience(Token::Inode(ino), NOBODY).await.into_keys());
+        }
+        let deadline = self.host().now() + CLOSING_TIME_MAX;
+        loop {
+            let ask =
+                async |lease| self.ask_while_present(lease, ino, &HasOpenSave(ino)).await?.then_some(lease);
+            savers = join_all(savers.into_iter().map(ask)).await.into_iter().flatten().collect();
+            let is_being_saved = !savers.is_empty() || has_writers().await;
+            if !is_being_saved || self.host().now() >= deadline {
+                return Ok(is_being_saved);
+            }
+            self.host().sleep(RETRY_PAUSE).await;
+        }
     }
 
     /// The last manager may have left some, and their commands may be gone too.
@@ -60,22 +89,27 @@ impl Manager {
     ) -> <Revert as Request>::Reply {
         let ino = reversion.ino;
         self.seal(reversion.snapshot).await?;
-        self.await_killed_before_truncation(ino, NOBODY.node, None).await;
-        loop {
-            let step = self.revert_some(reversion, stamp).await;
-            if let Err(Failure::Redirect(redirect)) = step {
-                return Err(redirect);
-            }
-            // Also after a refusal, since the last manager may have taken a step and not got this far.
-            self.recall_contents(ino, NOBODY, true).await;
-            match step {
-                Ok(true) => break,
+        if !self.tip(|state| state.has_begun(reversion)).await && self.is_being_saved(ino).await? {
+            return Ok(Err(Refusal::HasWriters));
+        }
+        let mut turn = Some(self.take_from_all(ino, NOBODY, WriteMode::Write, true).await?);
+        let outcome = loop {
+            match self.revert_some(reversion, stamp).await {
+                Ok(true) => break Ok(()),
                 Ok(false) => {}
                 Err(Failure::Obstacle(Obstacle::Refused(refusal))) => {
-                    return self.record(|draft| draft.abandon(reversion)).await.map(|()| Err(refusal));
+                    self.record(|draft| draft.abandon(reversion)).await?;
+                    break Err(refusal);
                 }
+                Err(Failure::Redirect(redirect)) => return Err(redirect),
                 Err(_) => self.host().sleep(self.host().jitter(RETRY_PAUSE)).await,
             }
+        };
+        // Also after a refusal, since the last manager may have taken a step and not got this far.
+        self.recall_contents_in_turn(ino, NOBODY, true, &mut turn).await;
+        drop(turn);
+        if outcome.is_err() {
+            return Ok(outcome);
         }
         self.await_sweeps(ino).await;
         self.merge_pending(ino).await?;
@@ -87,7 +121,6 @@ impl Manager {
         let &Reversion { snapshot, ino, .. } = reversion;
         let emptying = Change::SetAttr { ino, set: SetAttr { size: Some(0), ..SetAttr::default() } };
         let submit = Submit { lease: NOBODY, change: Some(emptying.clone()), ..Submit::default() };
-        let _visit = self.begin_handover(&submit).await?;
         let _turn = self.size_holds.admit(self.host(), &submit, &emptying, async || false).await;
         self.scan_turns.wait(self.host(), ino).await;
         self.merge_pending(ino).await?;
@@ -98,6 +131,11 @@ impl Manager {
             }
             if draft.state().has_pending(ino) {
                 return Err(Obstacle::Retry.into());
+            }
+            if !draft.state().has_begun(reversion)
+                && !self.live_writers_in(draft.state(), ino, None).is_empty()
+            {
+                return Err(Refusal::HasWriters.into());
             }
             self.past(draft.state(), snapshot).ok_or(Refusal::Stale)?;
             (draft.stamp, draft.writer) =

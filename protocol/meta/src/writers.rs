@@ -95,6 +95,16 @@ impl Request for SaveAbandoned {
     type Reply = ();
 }
 
+/// Asks whether the node has made, cut or overwritten the file, and a program there can still write it. An `fsync`, or the
+/// `close` of a child's copy of the descriptor, takes a node off the list, but need not end the save. It needs level 9.
+#[derive(Debug, Clone, PartialEq, Serialize, Deserialize)]
+pub struct HasOpenSave(pub Ino);
+
+impl Request for HasOpenSave {
+    const METHOD: Method = Method(Service::Client, 24);
+    type Reply = bool;
+}
+
 /// What a listed writer may do to its file before it next asks the others. The later, the more care they must take.
 #[derive(Debug, Clone, Copy, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
 pub enum WriterRole {

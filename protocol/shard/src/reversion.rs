@@ -28,6 +28,15 @@ impl State<'_> {
         self.scan(keys::reversion(from), 1).pop()
     }
 
+    pub fn is_being_reverted(self, ino: Ino) -> bool {
+        self.get(keys::reversion(ino)).is_some()
+    }
+
+    /// Whether the last change of the contents was a step back to its snapshot.
+    pub fn has_begun(self, reversion: &Reversion) -> bool {
+        self.reverted_to(reversion.ino, reversion.snapshot).is_some()
+    }
+
     pub fn is_under_way(self, reversion: &Reversion) -> bool {
         self.get(keys::reversion(reversion.ino)).as_ref() == Some(reversion)
     }
@@ -35,15 +44,19 @@ impl State<'_> {
 
 impl Draft<'_> {
     /// Returns whether it is done. It fails with [`Refusal::Overtaken`] if the contents have otherwise changed since the
-    /// file had its `version`. The file must have nothing [pending](crate::State::has_pending).
+    /// file had its `version`, and with [`Refusal::Changed`] if that would [show them to more](Version::may_show_more_than).
+    /// The file must have nothing [pending](crate::State::has_pending).
     pub fn revert(&mut self, reversion: &Reversion) -> Result<bool, Refusal> {
         let (&Reversion { snapshot, ino, version, .. }, caller) = (reversion, reversion.caller.as_ref());
-        let old = self.state().at(snapshot).ok_or(Refusal::Stale)?.attr(ino)?;
+        let old_version = self.state().at(snapshot).ok_or(Refusal::Stale)?.version(ino)?;
+        let old = old_version.attr;
         self.revoke(ino, caller.map_or(Revocation::Capabilities, |_| Revocation::Everything))?;
         let mut attr = self.load_attr(ino)?;
         check_is_file(&attr)?;
-        if let Some(caller) = caller {
-            Version { attr, xattrs: self.state().xattrs(ino) }.check_access(caller, 0o2)?;
+        let present = Version { attr, xattrs: self.state().xattrs(ino) };
+        caller.map_or(Ok(()), |caller| present.check_access(caller, 0o2))?;
+        if !self.state().has_begun(reversion) && present.may_show_more_than(&old_version) {
+            return Err(Refusal::Changed);
         }
         let mut reached = match self.state().reverted_to(ino, snapshot) {
             Some(reached) => reached,
@@ -71,22 +84,22 @@ impl Draft<'_> {
         self.note_reverted_to(ino, snapshot, reached);
         if !is_done && self.level >= Level(8) {
             self.put(keys::reversion(ino), reversion);
-        } else if self.state().get(keys::reversion(ino)).is_some() {
+        } else if self.state().is_being_reverted(ino) {
             self.delete(keys::reversion(ino));
         }
         self.effects.adds_metadata = true;
         Ok(is_done)
     }
 
-    /// Gives up a reversion of which a later step has been refused. Unless another change of the contents has overtaken it,
-    /// the file is marked as one that lacks writes.
+    /// Gives up a reversion of which a later step has been refused. Unless the file has been emptied since, it is a mix of
+    /// two versions, and is marked as one that lacks writes.
     pub fn abandon(&mut self, reversion: &Reversion) {
-        let &Reversion { snapshot, ino, .. } = reversion;
+        let &Reversion { ino, version, .. } = reversion;
         if !self.state().is_under_way(reversion) {
             return;
         }
         self.delete(keys::reversion(ino));
-        if self.state().attr(ino).is_ok() && self.state().reverted_to(ino, snapshot).is_some() {
+        if self.state().attr(ino).is_ok() && !self.state().was_emptied_after(ino, version) {
             self.change_writers(ino, |writers| writers.loss = Some(LossMark::default()));
         }
     }

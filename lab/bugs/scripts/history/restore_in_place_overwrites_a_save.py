@@ -47,7 +47,8 @@ def case(cluster):
     offset = 0 if is_early else len(expected) - MIB
     expected[offset : offset + len(WORK)] = WORK
     with (
-        open(here / "scene", "r+b", 0) as file,
+        open(here / "scene", "rb", 0) as file,
+        open(os.open(here / "scene", os.O_WRONLY), "wb", 0) as writer,
         open(there / "published", "rb") as other,
         contextlib.nullcontext(map_start(other)) as mapped,
         subprocess.Popen(words, **CAPTURED) as restore,
@@ -57,8 +58,8 @@ def case(cluster):
             if len(os.listdir(here)) > 2 if is_early else os.pread(file.fileno(), 1, 1):
                 break
         restore.send_signal(signal.SIGSTOP)
-        os.pwrite(file.fileno(), WORK, offset)
-        os.fsync(file.fileno())
+        os.pwrite(writer.fileno(), WORK, offset)
+        os.fsync(writer.fileno())
         is_late = os.fstat(file.fileno()).st_size > len(WORK)
         restore.send_signal(signal.SIGCONT)
         if is_early and is_late:

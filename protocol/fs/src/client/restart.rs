@@ -22,6 +22,7 @@ impl Client {
         };
         let open = self.parts.files.count_open(ino);
         open.file.has_pages.set(true);
+        open.file.is_rewritten.update(|is| is || access.can_write());
         let reading = Reading::new(&open.file);
         self.parts.files.insert_handle(handle, open, reading, access, self.user);
     }

@@ -22,6 +22,7 @@ impl Writer {
         caller: Option<Rc<Caller>>,
     ) -> Result<Attr> {
         assert!(set.size.is_some());
+        file.is_rewritten.set(true);
         let call = Call { set: Some(set), caller, ..Call::default() };
         let attr = self.commit_or_take_back(file, call, user, [], None, Revocation::Nothing).await?;
         file.announced().await;

@@ -1,9 +1,10 @@
-//! A restore in place takes many steps, and the node that both asks for it and manages the file dies between two.
+//! A restore in place takes many steps, and a save or the death of its manager comes between two.
 
 use larkfs_base::{Epoch, Ino, MIB};
 use larkfs_fs::{Access, Error, Place};
 use larkfs_history::History;
 use larkfs_map::Order;
+use larkfs_meta::Refusal;
 
 use crate::cleaning::on;
 use crate::history::take;
@@ -12,15 +13,21 @@ use crate::studio::{Studio, contents, empty_file, seconds};
 
 const OLD_BYTES: u64 = 200_000;
 
-struct Interrupted {
+struct Scene {
     studio: Studio,
+    /// It also asks for the restore.
+    manager: usize,
     survivor: usize,
     ino: Ino,
     snapshot: Epoch,
 }
 
-impl Interrupted {
-    fn midway() -> Interrupted {
+async fn revert(history: History, snapshot: Epoch, ino: Ino) -> larkfs_history::Result<()> {
+    history.revert(snapshot, &history.version(Epoch::END, ino).await?.unwrap().attr).await
+}
+
+impl Scene {
+    fn spoilt() -> Scene {
         let studio = Studio::up(4, 6);
         let manager = studio.index_of(studio.map(0).shard(Ino::ROOT.shard()).unwrap().replicas[0].node);
         let survivor = (manager + 1) % 6;
@@ -40,15 +47,35 @@ impl Interrupted {
             client.put_now(file, Place::At(0), contents("spoilt", MIB)).await.unwrap();
             client.release(file);
         });
-        let history = studio.node(manager).history().clone();
-        let _never_ready = studio.computers[manager].spawn(async move {
-            history.revert(snapshot, &history.version(Epoch::END, ino).await?.unwrap().attr).await
-        });
-        let scene = Interrupted { studio, survivor, ino, snapshot };
+        Scene { studio, manager, survivor, ino, snapshot }
+    }
+
+    fn midway() -> Scene {
+        let scene @ Scene { manager, ino, snapshot, .. } = Scene::spoilt();
+        let history = scene.studio.node(manager).history().clone();
+        let _never_awaited = scene.studio.computers[manager].spawn(revert(history, snapshot, ino));
         while scene.stored_bytes() == MIB as u64 {}
         assert_ne!(scene.stored_bytes(), OLD_BYTES, "it is over already");
-        scene.studio.lose_power(manager);
         scene
+    }
+
+    fn interrupted() -> Scene {
+        let scene = Scene::midway();
+        scene.studio.lose_power(scene.manager);
+        scene
+    }
+
+    fn assert_that_a_save_follows_it(&self) {
+        let ino = self.ino;
+        on(&self.studio, self.survivor, async move |client| {
+            let file = client.open(ino, Access::Write).await.unwrap();
+            client.put_now(file, Place::At(0), "saved".into()).await.unwrap();
+            client.release(file);
+        });
+        self.studio.run_for(seconds(20.0));
+        let expected = [b"saved", &self.read(self.snapshot)[5..]].concat();
+        assert!(self.read(Epoch::END) == expected, "it is a mix");
+        assert_eq!(self.publish(), Ok(()));
     }
 
     fn ask<T: 'static>(&self, question: impl AsyncFnOnce(History, Ino) -> T + 'static) -> T {
@@ -79,7 +106,7 @@ impl Interrupted {
 
 #[test]
 fn the_next_manager_finishes_it() {
-    let scene = Interrupted::midway();
+    let scene = Scene::interrupted();
     scene.studio.run_for(seconds(20.0));
     assert!(scene.read(Epoch::END) == scene.read(scene.snapshot), "it is restored only in part");
     assert_eq!(scene.publish(), Ok(()));
@@ -87,10 +114,40 @@ fn the_next_manager_finishes_it() {
 
 #[test]
 fn the_file_replaces_no_other_if_its_snapshot_has_gone_by_then() {
-    let scene = Interrupted::midway();
+    let scene = Scene::interrupted();
     let order = Order::Drop(vec![scene.snapshot]);
     scene.ask(async move |history, _| history.order(order).await).unwrap();
     scene.studio.run_for(seconds(20.0));
     assert_ne!(scene.stored_bytes(), OLD_BYTES, "it was finished first");
     assert_eq!(scene.publish(), Err(Error::WritesLost));
+}
+
+/// J6.
+#[test]
+fn a_save_waits_for_its_end() {
+    Scene::midway().assert_that_a_save_follows_it();
+}
+
+#[test]
+fn a_save_waits_for_the_next_manager_to_finish_it() {
+    Scene::interrupted().assert_that_a_save_follows_it();
+}
+
+/// N739.
+#[test]
+fn it_does_not_begin_amid_a_save() {
+    let scene @ Scene { survivor, ino, snapshot, .. } = Scene::spoilt();
+    let file = on(&scene.studio, survivor, async move |client| {
+        let file = client.open_emptied(ino).await.unwrap();
+        client.put(file, Place::At(0), "half".into()).await.unwrap();
+        file
+    });
+    scene.studio.run_for(seconds(5.0));
+    let restore = || scene.ask(async move |history, ino| revert(history, snapshot, ino).await);
+    assert_eq!(restore(), Err(Refusal::HasWriters.into()));
+    assert_eq!(scene.read(Epoch::END), b"half");
+    on(&scene.studio, survivor, async move |client| client.fsync(file).await.unwrap());
+    assert_eq!(restore(), Err(Refusal::HasWriters.into()));
+    on(&scene.studio, survivor, async move |client| client.release(file));
+    assert_eq!(restore(), Ok(()));
 }

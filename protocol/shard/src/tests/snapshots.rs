@@ -322,6 +322,27 @@ fn each_step_of_a_reversion_leaves_old_bytes_and_then_todays() {
     }
 }
 
+/// J6. The default mount of level 7 asks for no token, so its save does not wait.
+#[test]
+fn an_overtaken_reversion_marks_the_file_unless_that_has_been_emptied() {
+    for size in [0, 5000] {
+        let (mut rig, name) = (Rig { shard: Shard::new(), ..Rig::default() }, Name::new(b"a").unwrap());
+        let ino = rig.make_file();
+        rig.set_name(&name, Some(ino), None);
+        (0..6000).step_by(10).for_each(|at| _ = rig.write_bytes(ino, at, 10));
+        let snapshot = rig.take(Retention::Pinned);
+        rig.write_bytes(ino, 0, 6000);
+        let version = rig.state().attr(ino).unwrap().version;
+        assert_eq!(rig.revert_some(snapshot, ino, version), Ok(false));
+        rig.merge();
+        let cut = larkfs_meta::SetAttr { size: Some(size), ..Default::default() };
+        rig.change(|draft| draft.set_attr(ino, &cut)).unwrap();
+        assert_eq!(rig.revert_some(snapshot, ino, version), Err(Refusal::Overtaken));
+        rig.change(|draft| draft.abandon(&crate::Reversion { snapshot, ino, version, caller: None }));
+        assert_eq!(rig.state().loss_of_writes(ino).is_some(), size > 0);
+    }
+}
+
 #[test]
 fn a_revival_misses_no_part_of_an_extent_that_the_cleaner_splits_meanwhile() {
     let (mut rig, name) = (Rig { shard: Shard::new(), ..Rig::default() }, Name::new(b"a").unwrap());
