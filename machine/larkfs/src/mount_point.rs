@@ -62,6 +62,16 @@ fn protect(dir: &Path) -> Result<()> {
     Ok(larkfs_mount::cover(dir)?)
 }
 
+/// For a node whose mount has been taken away. If only its connection has been ended, the mount refuses calls by itself.
+pub fn cover_if_bare(dir: &Path) -> io::Result<()> {
+    let dir = larkfs_mount::real_path(dir)?;
+    if table::at(&dir)?.next().is_some_and(|top| top.is_own_fuse()) {
+        Ok(())
+    } else {
+        larkfs_mount::cover(&dir)
+    }
+}
+
 /// Acts on `dir` as it is without its top `mounts`, which stay in place for everybody else.
 #[expect(unsafe_code)]
 fn beneath(dir: &Path, mounts: usize, act: fn(&Path) -> io::Result<bool>) -> io::Result<bool> {

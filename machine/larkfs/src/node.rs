@@ -149,6 +149,9 @@ pub fn run(options: NodeOptions) -> Result<()> {
             News::Restart => return Err(begin_again()),
             News::Unmounted => {
                 mount.expect_no_successor();
+                if let Err(error) = crate::mount_point::cover_if_bare(&options.mount) {
+                    tracing::warn!(%error, "cannot cover the mount point, which may pass for an empty directory");
+                }
                 // The others rely on this node, and a supervisor starts only one again that has failed.
                 break Err(anyhow!(
                     "somebody has unmounted the file system; to stop a node, send it SIGTERM"
