@@ -411,6 +411,7 @@ The *first audit of the code* is the [hostile reading of `d214d2e`](../open-bugs
 - [N739, J6](N739-J6-a-restore-and-a-save-made-a-mix.md): A restore and a save made a mix, and nobody was told.
 - [N731, N733, N735, N790, N791](N731-N733-N735-N790-N791-a-restore-and-rights.md): A restore showed old contents to new readers, and changed a newer name.
 - [N734, J10](N734-J10-an-unmounted-mount-point-stayed-bare.md): After `umount`, the mount point stayed bare.
+- [N738](N738-mappings-ignored-a-quota.md): A quota never stopped a job that lengthens its file and stores to a mapping.
 - [N151](N151-restore-in-place-shows-zeroes.md): A restore in place shows zeroes that neither version has.
 - [N152](N152-restore-drops-a-name-during-an-upgrade.md): During an upgrade, a restore takes a file's name away for a moment.
 - [N153](N153-restore-trips-a-quota.md): A restore's spare copy takes its tree over the quota.

@@ -23,6 +23,14 @@ impl Quotas {
         Quotas { view: view.clone(), map_version: Cell::new(0), exceeded: RefCell::default() }
     }
 
+    /// Without this, a tree's grace would begin only when this node next asks about a quota.
+    pub async fn keep_noticing(&self) {
+        loop {
+            self.any_exceeded();
+            self.view.map_changed().notified().await;
+        }
+    }
+
     /// The version of the map, if any directory is over its quota in it.
     pub fn any_exceeded(&self) -> Option<u64> {
         let (map, mut exceeded) = (self.view.map(), self.exceeded.borrow_mut());

@@ -186,6 +186,9 @@ impl Vfs {
             }
         }
         let set = self.change_of(origin, vnode, change).await?;
+        if let Some(size) = set.size {
+            self.check_quota_for_size(vnode, size).await?;
+        }
         // The change may be made although its caller is killed, and no manager tells this node of its own changes.
         let unanswered = scopeguard::guard((), |()| {
             self.after_changes_of(origin, move |vfs| vfs.settle_after_save(vnode))

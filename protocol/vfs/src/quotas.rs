@@ -1,6 +1,9 @@
 //! Refusing more below a directory that is over its quota.
 
+use std::rc::Rc;
 use std::time::Duration;
+
+use larkfs_map::Quotas;
 
 use crate::error::{Error, Result};
 use crate::ids::Vnode;
@@ -24,5 +27,17 @@ impl Vfs {
             Some(dir) => self.check_quota(dir, grace).await,
             None => Ok(()),
         }
+    }
+
+    /// A store to a mapping cannot be refused, so the call that makes room for it is, as a write would be.
+    pub(crate) async fn check_quota_for_size(&self, file: Vnode, size: u64) -> Result<()> {
+        match self.check_quota_above(file, Quotas::OPEN_FILE_GRACE).await {
+            Err(error) if size > self.client.peek(file.ino()).await?.size => Err(error),
+            _ => Ok(()),
+        }
+    }
+
+    pub(crate) async fn keep_noticing_quotas(self: Rc<Self>) {
+        self.quotas.keep_noticing().await
     }
 }

@@ -136,6 +136,9 @@ impl Vfs {
         let revoke = revocation(!keeps_set_ids(&caller));
         self.note_locked(vnode);
         let _held = pages.writing.strays.hold_safely();
+        if !mode.keep_size {
+            self.check_quota_for_size(vnode, range.end).await?;
+        }
         self.client.note_author(fh.handle(), origin.thread).await;
         let (_changing, handle) = (pages.begin_change(), self.handle_for_change(&pages, fh).await?);
         self.acquire(&pages, handle, WriteMode::Write).await?;
