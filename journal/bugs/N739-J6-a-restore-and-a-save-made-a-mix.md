@@ -39,3 +39,7 @@ A program that closes the file between the parts of its save, or has opened it a
 ## Tests
 `history/restore_amid_a_save.py`, in both forms, and `history/killed_restore_and_a_save.py` fail on real nodes without the fix.
 The simulator's `reversions.rs` has a save amid a reversion, with and without the manager's death, and a reversion amid a save. The shard's tests have the mark.
+No test shows that a new manager must hold writers back: with that wait taken out, the simulated reversion still got its turn first.
+
+In one run of the neighbouring cases, at a load of over 500, `killed_restore_makes_saves_fail.py` ([N73](N73-killed-restore-makes-saves-fail.md)) got `ENOSPC` 4 s after the disks had filled, just as the snapshots were dropped.
+It then passed 12 runs of 12, as it did without this fix. The cause was not found.
