@@ -1,5 +1,5 @@
 """A loopback cluster whose nodes can each be given their own disk, options and environment. Needs root."""
-import contextlib, ctypes, fcntl, glob, hashlib, json, os, random, shutil, signal, subprocess, sys, tempfile, time, urllib.request
+import contextlib, ctypes, fcntl, glob, hashlib, inspect, itertools, json, os, random, shutil, signal, subprocess, sys, tempfile, time, urllib.request
 from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
 
@@ -10,6 +10,14 @@ EXT4 = ["mkfs.ext4", "-q", "-N1024", "-b4096", "-Elazy_journal_init=1"]
 
 def say(*words):
     print(f"[{time.time() - BEGAN:6.1f}]", *words, flush=True)
+
+
+def not_set_up():
+    """Says why, by the exception in hand or else by the lines that have led here. Returns the status for that."""
+    caller = inspect.stack(context=3)[1]
+    why = repr(sys.exception()) if sys.exception() else " ".join(it.strip() for it in caller.code_context[:caller.index + 1])
+    say(f"not set up, at line {caller.lineno} of {Path(caller.filename).name}: {why}")
+    return 2
 
 
 def run(*words, limit=60, **more):
@@ -134,6 +142,20 @@ class Cluster:
 
     def is_ok(self, index=0):
         return self.status(index)["health"] == "ok"
+
+    def json_of(self, command, path):
+        return json.loads(run(self.binary, command, "--json", path)[1])
+
+    def replicas_of(self, path):
+        """The indexes of the nodes that keep its shard."""
+        return {int(it.split()[0].removeprefix("node-")) for it in self.json_of("where", path)["replicas"]}
+
+    def choose_survivors(self, count, is_wanted):
+        """So many nodes, with node 0 and a replica of the root, that have no majority of the council. None if there are none such."""
+        seats = {int(it["name"].removeprefix("node-")) for it in self.json_of("nodes", self.mounts[0]) if it["in_council"]}
+        root, choices = self.replicas_of(self.mounts[0]), itertools.combinations(range(1, self.count), count - 1)
+        fits = lambda kept: 2 * len(kept & seats) < len(seats) and kept & root and is_wanted(kept)
+        return next(filter(fits, ({0, *it} for it in choices)), None)
 
     def meters(self, index):
         opener = urllib.request.build_opener(urllib.request.ProxyHandler({}))

@@ -1,5 +1,5 @@
 """What the scripts in kernel/ share: raw mappings, threads, pauses, and a cluster of three nodes for their cases."""
-import ctypes, fcntl, mmap, os, select, shutil, signal, struct, sys, tempfile, threading, time
+import ctypes, fcntl, mmap, os, select, shutil, signal, struct, sys, tempfile, threading, time, traceback
 import common
 from common import say
 
@@ -112,7 +112,7 @@ def main(cases, options=(), limit=170):
                 say(lines[-1])
                 status |= bool(shows)
     except Exception as error:
-        lines.append(f"could not set the case up: {error!r}")
+        lines += [*traceback.format_tb(error.__traceback__), f"could not set the case up: {error!r}"]
         status = status or 2
     shutil.rmtree(home, ignore_errors=True)
     print("", *lines, sep="\n", flush=True)

@@ -1,5 +1,6 @@
 """A page that takes as long to fault in as its owner likes."""
 import ctypes, os, signal, struct, sys
+from common import not_set_up
 
 libc = ctypes.CDLL(None, use_errno=True)
 libc.mmap.restype, libc.mmap.argtypes = ctypes.c_void_p, [ctypes.c_void_p, ctypes.c_size_t] + [ctypes.c_int] * 3 + [ctypes.c_long]
@@ -13,7 +14,7 @@ class SlowPage:
         self.place, device, (held, self.gate) = place, os.open("/dev/fuse", os.O_RDWR), os.pipe()
         options = f"fd={device},rootmode=40000,user_id={user},group_id={user}"
         if libc.mount(b"slow", place.encode(), b"fuse", 6, options.encode()):
-            sys.exit(2)
+            sys.exit(not_set_up())
         self.server = os.fork()
         while not self.server:
             request = os.read(device, 1 << 21)

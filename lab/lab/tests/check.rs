@@ -13,8 +13,13 @@ fn drill(faults: &str, options: &[&str]) -> String {
     let mut check = Command::new(env!("CARGO_BIN_EXE_larkfs-lab"));
     check.args(["check", "--workers=2", "--pause-ms=30", "--faults", faults]).args(options);
     let output = check.output().unwrap();
-    let [report, faults] = [&output.stdout, &output.stderr].map(|bytes| String::from_utf8_lossy(bytes));
-    assert!(output.status.success(), "{faults}{report}");
+    let [report, said] = [&output.stdout, &output.stderr].map(|bytes| String::from_utf8_lossy(bytes));
+    if !output.status.success() {
+        // It says its seed first, and last where its records are and what was wrong.
+        let seed = said.split_whitespace().find(|it| it.starts_with("--seed=")).unwrap_or_default();
+        let verdict = said.rfind("the records and logs are in").map_or(&*said, |at| &said[at..]);
+        panic!("{said}{report}\nfailed drill {faults} {seed}: {}", verdict.replace('\n', " "));
+    }
     may(&["setpriv", "--reuid=65534", "true"], "a second user for its rule about permissions");
     report.into()
 }

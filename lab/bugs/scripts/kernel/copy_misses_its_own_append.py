@@ -5,7 +5,7 @@
 Exits 1 if a copy has lacked the line, 0 if not, and 2 if a call has failed.
 """
 import os, random, sys, time
-from common import judge, say
+from common import judge, not_set_up, say
 
 HOW, MACHINES = (sys.argv[1:] + ["sendfile"])[0], int((sys.argv[2:] + [2])[0])
 PROGRAMS, SECONDS = 4, 15
@@ -46,7 +46,7 @@ def case(cluster):
                 os._exit(2)
         programs.append(child)
     statuses = {os.waitstatus_to_exitcode(os.waitpid(child, 0)[1]) for child in programs}
-    return 1 if 1 in statuses else 0 if statuses == {0} else 2
+    return 1 if 1 in statuses else 0 if statuses == {0} else not_set_up()
 
 
 judge(case, 3, "--capacity", "1GiB")

@@ -7,7 +7,7 @@ Exits 1 if they go by the old size or owner, 0 if not, 2 if a call never took ef
 """
 import ctypes, fcntl, mmap, os, signal, sys, termios, time
 from pathlib import Path
-from common import judge, say
+from common import judge, not_set_up, say
 
 SHORT, OLD, LONG, OWNER, TRIES = 10, 10_000, 40_000, 5, 8
 CALLS = {
@@ -85,7 +85,7 @@ def case(cluster):
     for call in sys.argv[1:]:
         tries = (shows_bug(cluster, call, number) for number in range(TRIES))
         outcomes.append(next((outcome for outcome in tries if outcome is not None), None))
-    return 1 if True in outcomes else 2 if None in outcomes else 0
+    return 1 if True in outcomes else not_set_up() if None in outcomes else 0
 
 
 judge(case, 5, "--capacity", "256MiB")

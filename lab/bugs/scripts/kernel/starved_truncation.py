@@ -53,7 +53,7 @@ def one_round(cluster, name):
 
 def case(cluster):
     if len(CORES) < 2:
-        return 2
+        return not_set_up()
     for number in range(ROUNDS):
         spliced = one_round(cluster, f"file-{number}")
         say(f"{spliced.count(0)} of {len(spliced)} bytes are zeroes")

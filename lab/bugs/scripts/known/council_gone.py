@@ -16,7 +16,7 @@ def case(count, emptied):
         cluster.up()
         sums = fill(cluster.mounts, 3, 20 << 10)
         if not cluster.wait(cluster.is_ok):
-            sys.exit(2)
+            sys.exit(not_set_up())
         seats = cluster.status()["council"]
         seated = [index for index in range(count) if cluster.status(index)["node"] in seats]
         victims = sorted(seated, reverse=True)[:emptied]
@@ -44,6 +44,6 @@ def case(count, emptied):
 try:
     shown = each(lambda it: case(*it), [(4, 2), (12, 3)])
 except AssertionError:
-    sys.exit(2)
+    sys.exit(not_set_up())
 say("no file can be read:", {"2 of 4": shown[0], "3 of 12": shown[1]})
 sys.exit(int(any(shown)))

@@ -26,7 +26,7 @@ def main(cluster):
         return 0 if "process namespace" in log else 2
     cluster.start(1), cluster.start(2)
     if not cluster.wait(lambda: all(map(cluster.is_mounted, range(3))) and run("mkdir", f"{cluster.mounts[0]}/new")[0] == 0):
-        return 2
+        return not_set_up()
     os.mkdir(f"{cluster.mounts[0]}/taken")
     each(lambda job: Path(cluster.mounts[0], f"new/{job}").write_bytes(b""), range(JOBS))
     start = threading.Barrier(3, timeout=60)

@@ -7,6 +7,7 @@ With `cached` the file gets O_APPEND from `fcntl`, and Linux splits each record 
 import ctypes, errno, fcntl, os, shutil, sys, tempfile, time
 from pathlib import Path
 import common
+from common import not_set_up
 
 IS_CACHED = sys.argv[1:] == ["cached"]
 RECORD_BYTES, PUNCH_HOLE = (256 << 10) + 4 * IS_CACHED, 3
@@ -36,7 +37,7 @@ def try_it(cluster):
     os.unlink(f"{second}/old")
     time.sleep(10)
     if not cluster.wait(lambda: append(file, count + 1), 60):
-        return 2
+        return not_set_up()
     os.close(file), os.close(other)
     data = Path(second, "log").read_bytes()
     found = [int.from_bytes(data[at:at + 4]) for at in range(0, len(data), RECORD_BYTES)]

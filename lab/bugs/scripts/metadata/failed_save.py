@@ -6,6 +6,7 @@ for reading. Node 1 then saves the file, with success. When room is freed, the f
 import errno, os, shutil, sys, tempfile, time
 from pathlib import Path
 import common
+from common import not_set_up
 
 MIB, SAVED = 1 << 20, b"the scene that was saved\n"
 
@@ -49,7 +50,7 @@ def try_it(cluster):
     saved = outcome(lambda: save(scene[1], SAVED))
     print(f"the save on node 0: {failed}; ten seconds later, the save on node 1: {saved}")
     if (failed, saved) != ("ENOSPC", "ok"):
-        return 2
+        return not_set_up()
     print("node 2 reads", Path(scene[2]).read_bytes()[:30])
     os.unlink(filler[2])
     cluster.wait(lambda: Path(scene[2]).read_bytes() != SAVED, 20)

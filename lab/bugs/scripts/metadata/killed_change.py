@@ -6,6 +6,7 @@ lease has ended, another node saves both files. Then node 4 comes back. Both fil
 import os, shutil, subprocess, sys, tempfile, time
 from pathlib import Path
 import common
+from common import not_set_up
 
 SAVED = b"second try"
 
@@ -24,7 +25,7 @@ def try_it(home):
                              stdin=subprocess.PIPE, start_new_session=True) for name, command in commands.items()]
     time.sleep(1)
     if not lab(home, "cut", 4):
-        return 2
+        return not_set_up()
     for job in jobs:
         job.stdin.close()
     time.sleep(3)
@@ -36,7 +37,7 @@ def try_it(home):
     for name in commands:
         (there / name / name).write_bytes(SAVED)
     if not have_hung or not lab(home, "heal", 4):
-        return 2
+        return not_set_up()
     common.run("ls", here, limit=30)
     time.sleep(5)
     found = {name: path.read_bytes() if (path := there / name / name).exists() else None for name in commands}
@@ -48,7 +49,7 @@ def main():
     home = tempfile.mkdtemp()
     try:
         is_up = lab(home, "up", "--nodes", 5, "--link", "uncapped", "--capacity", "256MiB", "--cache", "32MiB")
-        return try_it(home) if is_up else 2
+        return try_it(home) if is_up else not_set_up()
     finally:
         lab(home, "down")
         shutil.rmtree(home, ignore_errors=True)

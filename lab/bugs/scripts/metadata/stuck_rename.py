@@ -6,6 +6,7 @@ other shard that is used here. Everything else works. Then somebody tries to mov
 import itertools, json, os, shutil, signal, sys, tempfile, time
 from pathlib import Path
 import common
+from common import not_set_up
 
 LARKFS = shutil.which("larkfs")
 
@@ -31,7 +32,7 @@ def try_it(cluster):
                for three in itertools.combinations(keepers(f"{root}/shots/{name}"), 3))
     name, victims = next((it for it in choices if all(len(it[1] & group) < 3 for group in needed)), (None, None))
     if not victims:
-        return 2
+        return not_set_up()
     mover, *others = (mount for index, mount in enumerate(cluster.mounts) if index not in victims)
     os.stat(f"{mover}/shots/{name}")
     for index in victims:
@@ -45,7 +46,7 @@ def try_it(cluster):
     before = answers(20)
     print(f"nodes {sorted(victims)} are down. cat, ls and touch elsewhere succeed: {before}")
     if not all(before):
-        return 2
+        return not_set_up()
     rename = f"import os; os.rename('{mover}/shots/{name}', '{mover}/moved')"
     print("the move:", common.run(sys.executable, "-c", rename, limit=5)[0] or "waits, and is killed")
     time.sleep(15)

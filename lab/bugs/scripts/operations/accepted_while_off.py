@@ -26,16 +26,16 @@ def case(cluster):
     mount = cluster.mounts[0]
     sums = fill(cluster.mounts[2:], 4, 600 << 10)
     if not cluster.wait(cluster.is_ok):
-        return 2
+        return not_set_up()
     cluster.stop(OFF, *HARMED)
     for index in HARMED:
         (rot if sys.argv[1] == "rot" else Path.unlink)(cluster.disk(index) / "data/fragments")
         cluster.start(index)
     if not cluster.wait(lambda: all(map(cluster.is_mounted, HARMED))):
-        return 2
+        return not_set_up()
     say("reads before:", before := read_back([mount], sums, 6))
     if "hangs" not in before or not cluster.wait(lambda: "some files cannot be read" in cluster.status()["concerns"], 30):
-        return 2
+        return not_set_up()
     say("status before:", brief(cluster.status()))
     say("forget before:", run("larkfs", "forget", f"node-{OFF}", mount))
 

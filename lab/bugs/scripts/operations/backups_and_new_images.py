@@ -63,7 +63,7 @@ with tempfile.TemporaryDirectory() as top, Cluster("larkfs", f"{top}/c", COUNT, 
     try:
         cluster.up()
     except AssertionError:
-        sys.exit(2)
+        sys.exit(not_set_up())
     # The small files are due to be packed together while the machines are being copied.
     sums = fill(cluster.mounts, 1, 4 << 20)
     for number in range(36):

@@ -8,7 +8,7 @@ import sys
 import time
 from pathlib import Path
 
-from common import judge, run, say
+from common import judge, not_set_up, run, say
 
 PROGRAM = """
 import mmap, os, struct, sys, time
@@ -41,7 +41,7 @@ def case(cluster):
     say(f"the command gave {stopped}, the nodes {ends}, the program {fate}")
     [cluster.start(it) for it in nodes]
     if not cluster.wait(lambda: cluster.is_mounted(2)):
-        return 2
+        return not_set_up()
     found = struct.unpack_from(f"{made}q", Path(cluster.mounts[2], "frames").read_bytes())
     missing = [number for number, it in enumerate(found, 1) if it != number]
     say(

@@ -6,7 +6,7 @@ import subprocess
 import sys
 from pathlib import Path
 
-from common import brief, judge, say
+from common import brief, judge, not_set_up, say
 
 FORM = (
     "{} # the big disk" if "control" in sys.argv else "\u201c{}\u201d" if "curly" in sys.argv else "{} ; the big disk"
@@ -33,7 +33,7 @@ def case(cluster):
         return all(it.poll() is not None for it in cluster.processes.values())
 
     if not cluster.wait(lambda: is_refused() or all(map(cluster.is_mounted, range(3))) and cluster.is_ok(), 25):
-        return 2
+        return not_set_up()
     if is_refused():
         return False
     say(brief(cluster.status()), "files:", os.listdir(cluster.mounts[1]), "directories:", os.listdir(cluster.disk(1)))

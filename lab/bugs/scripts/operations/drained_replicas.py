@@ -32,7 +32,7 @@ with tempfile.TemporaryDirectory() as top, Cluster(LARKFS, f"{top}/c", COUNT) as
             cluster.start(index, options=["--capacity", "8MiB"])
             assert cluster.wait(lambda: cluster.is_mounted(index) and cluster.is_ok(index))
     except (AssertionError, TypeError):
-        sys.exit(2)
+        sys.exit(not_set_up())
     mount, retired, dead = cluster.mounts[others[0]], holders[:2], holders[2]
     drains = [subprocess.Popen([LARKFS, "drain", f"node-{index}", mount], text=True, stdout=subprocess.PIPE,
                                stderr=subprocess.DEVNULL) for index in retired]

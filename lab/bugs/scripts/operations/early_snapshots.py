@@ -27,7 +27,7 @@ def case(cluster):
     cluster.wait(lambda: cluster.is_mounted(0))
     each(cluster.start, EARLY[1:])
     if not is_up(EARLY):
-        return 2
+        return not_set_up()
     save_all(cluster.mounts[0], "early")
     time.sleep(3)
     each(lambda index: run("fsfreeze", "-f", cluster.disk(index)), RESTORED)
@@ -36,20 +36,20 @@ def case(cluster):
 
     each(cluster.start, LATE)
     if not is_up(LATE) or run("larkfs", "drain", f"node-{RETIRED}", cluster.mounts[3], limit=120)[0] != 0:
-        return 2
+        return not_set_up()
     cluster.stop(RETIRED)
     is_forgotten = lambda: run("larkfs", "forget", f"node-{RETIRED}", cluster.mounts[3])[0] == 0
     if not cluster.wait(is_forgotten, 30) or not is_up(LATE):
-        return 2
+        return not_set_up()
     sums = save_all(cluster.mounts[3], "saved since")
 
     cluster.stop(*RESTORED)
     for index in RESTORED:
         if run("umount", cluster.disk(index))[0] != 0:
-            return 2
+            return not_set_up()
         snapshot(index).replace(image(index))
         if run("mount", "-oloop", image(index), cluster.disk(index))[0] != 0:
-            return 2
+            return not_set_up()
     time.sleep(10)
     each(cluster.start, RESTORED)
     # A replica trusts a bare majority after 12 s.

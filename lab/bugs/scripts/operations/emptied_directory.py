@@ -21,7 +21,7 @@ with tempfile.TemporaryDirectory() as top, Cluster(LARKFS, f"{top}/c", COUNT, "-
     try:
         cluster.up()
     except AssertionError:
-        sys.exit(2)
+        sys.exit(not_set_up())
     for index in 4, 3, 2:
         for path in (cluster.disk(index) / "data").iterdir():
             path.unlink()

@@ -39,7 +39,7 @@ def main(cluster):
 with tempfile.TemporaryDirectory() as top, Cluster("larkfs", f"{top}/c", 3, "--capacity", "64MiB") as cluster:
     for disk in map(cluster.disk, EVERYONE):
         if run("mount", "-t", "tmpfs", "-o", "size=96m,nr_inodes=200", "none", disk)[0] != 0:
-            sys.exit(2)
+            sys.exit(not_set_up())
         cluster.volumes.append(disk)
     cluster.up()
     is_shown = main(cluster)

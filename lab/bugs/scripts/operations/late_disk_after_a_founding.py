@@ -6,7 +6,7 @@ import shutil
 import time
 from pathlib import Path
 
-from common import each, run, say
+from common import each, not_set_up, run, say
 from fleet import judge
 
 ALL = range(3)
@@ -29,7 +29,7 @@ def case(cluster):
     run("cp", "-a", data(0), cluster.disk(0) / "monday")
     each(cluster.start, ALL)
     if not cluster.wait(lambda: is_all_mounted() and cluster.is_ok()):
-        return 2
+        return not_set_up()
     Path(cluster.mounts[2], "tuesday").write_text("tuesday")
     time.sleep(1)
     cluster.stop(*ALL)
@@ -37,7 +37,7 @@ def case(cluster):
     (cluster.disk(0) / "monday").rename(data(0))
     each(cluster.start, (0, 1))
     if not cluster.wait(lambda: accept_loss(0, "--yes", "--gone", "node-2")[0] in (0, 2), 120):
-        return 2
+        return not_set_up()
 
     cluster.start(2)
     if not cluster.wait(lambda: "has later changes" in run("larkfs", "status", data(2))[1], 30):

@@ -46,7 +46,7 @@ def case(cluster):
     each(lambda index: restore(index, "monday"), EVERYONE)
     each(cluster.start, EVERYONE)
     if not cluster.wait(is_whole):
-        return 2
+        return not_set_up()
     sums |= save("friday", 30)
 
     cluster.stop(LAST)

@@ -19,9 +19,13 @@ with tempfile.TemporaryDirectory() as top, Cluster(LARKFS, f"{top}/c", COUNT, "-
         with open(f"{shot}/scene{number}", "w") as scene:
             scene.write(f"scene{number}")
     if not cluster.wait(cluster.is_ok, 120):
-        sys.exit(2)
-    cluster.stop(*range(KEPT, COUNT))
-    for index in range(KEPT, COUNT):
+        sys.exit(not_set_up())
+    shards = [cluster.replicas_of(f"{cluster.mounts[0]}/project{number}/shot") for number in range(2 * COUNT)]
+    kept = cluster.choose_survivors(KEPT, lambda kept: any(not kept & it for it in shards))
+    if not kept:
+        sys.exit(not_set_up())
+    cluster.stop(*(away := sorted(set(range(COUNT)) - kept)))
+    for index in away:
         shutil.rmtree(cluster.disk(index) / "data")
         cluster.start(index)
     data = cluster.disk(0) / "data"

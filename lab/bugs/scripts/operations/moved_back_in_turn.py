@@ -36,10 +36,10 @@ def case(cluster):
         assert run("mv", park / str(index), data(index))[0] == 0
 
     if not while_all_are_stopped(lambda index: run("cp", "-a", data(index), cluster.disk(index) / "monday")):
-        return 2
+        return not_set_up()
     sums = fill(cluster.mounts, 8, 1 << 20)
     if not cluster.wait(is_whole) or not while_all_are_stopped(restore):
-        return 2
+        return not_set_up()
     if "together" in sys.argv:
         while_all_are_stopped(move_back)
     else:

@@ -25,7 +25,7 @@ def case(cluster):
         (cluster.disk(index) / "data/fragments").unlink()
         cluster.start(index)
     if not cluster.wait(lambda: all(map(cluster.is_mounted, EVERYONE)) and cluster.status()["health"] == "lost"):
-        return 2
+        return not_set_up()
     began = time.time()
     say("fsck, undisturbed:", run("larkfs", "fsck", mount)[1].splitlines()[-1])
     walk = time.time() - began

@@ -50,6 +50,6 @@ def case(count, moved_count):
 try:
     shown = each(lambda it: case(*it), [(3, 2), (8, 3)])
 except AssertionError:
-    sys.exit(2)
+    sys.exit(not_set_up())
 say("the cluster stays down:", {"2 of 3": shown[0], "3 of 8": shown[1]})
 sys.exit(int(any(shown)))

@@ -11,7 +11,7 @@ import sys
 import time
 from pathlib import Path
 
-from common import each, run, say
+from common import each, not_set_up, run, say
 from fleet import IS_CONTROL, judge
 
 ALL, FOUR = range(5), range(4)
@@ -52,7 +52,7 @@ def case(cluster):
         send(signal.SIGCONT, ALL)
         each(lambda it: shutil.rmtree(cluster.disk(it) / "monday"), FOUR)
     else:
-        return 2
+        return not_set_up()
     kill(ALL if IS_CONTROL else FOUR)
     for index in FOUR:
         data(index).rename(cluster.disk(index) / "tuesday")
@@ -60,7 +60,7 @@ def case(cluster):
         (data(index) / "origin").unlink()
     each(cluster.start, FOUR)
     if not cluster.wait(lambda: all(map(cluster.is_mounted, FOUR)), 30):
-        return 2
+        return not_set_up()
     Path(cluster.mounts[0], "friday").write_text("friday")
     cluster.start(4) if IS_CONTROL else send(signal.SIGCONT, [4])
     say("the fifth waits:", waits := cluster.wait(lambda: "--keep" in run("larkfs", "status", data(4))[1], 30))

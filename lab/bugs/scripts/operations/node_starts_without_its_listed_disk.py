@@ -3,7 +3,7 @@ With `control`, the bare mount point stays."""  # noqa: E501
 
 import sys
 
-from common import judge, run, say
+from common import judge, not_set_up, run, say
 
 
 def case(cluster):
@@ -15,10 +15,10 @@ def case(cluster):
     cluster.stop(2)
     file.touch(), disk.mkdir()
     if run("mount", "--bind", cluster.disk(2), disk)[0] != 0:
-        return 2
+        return not_set_up()
     start()
     if not cluster.wait(lambda: cluster.is_mounted(2), 10):
-        return 2
+        return not_set_up()
     cluster.stop(2)
     run("umount", "-l", disk)
     if "control" not in sys.argv:

@@ -10,7 +10,7 @@ import sys
 import tempfile
 import time
 
-from common import Cluster, brief, each, fill, read_back, run, say
+from common import Cluster, brief, each, fill, not_set_up, read_back, run, say
 
 LARGE = int(os.environ.get("LARGE_MIB", 1024))  # noqa: PLW1508
 SMALL = LARGE if "control" in sys.argv else 128
@@ -33,7 +33,7 @@ def case(cluster):
             return 1 if count == 18 and "in one zone" in said else 2
     sums = fill(cluster.mounts, 2, 1 << 20)
     if not cluster.wait(cluster.is_ok):
-        return 2
+        return not_set_up()
     zones, harmed = {f"n{it['id']}": int(it["zone"][1:]) for it in ask("nodes", mount)}, collections.Counter({5: 0})
     for place in each(lambda path: ask("where", f"{mount}/{path}"), sums):
         for stripe in place["stripes"]:

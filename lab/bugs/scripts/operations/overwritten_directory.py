@@ -31,7 +31,7 @@ with tempfile.TemporaryDirectory() as top, Cluster(LARKFS, f"{top}/c", COUNT, "-
         sums = fill(cluster.mounts[:2], 5, 1 << 20)
         assert cluster.wait(is_whole)
     except AssertionError:
-        sys.exit(2)
+        sys.exit(not_set_up())
     for index in VICTIMS:
         for path in filter(Path.is_file, (cluster.disk(index) / "backup").iterdir()):
             run("dd", f"if={path}", f"of={cluster.disk(index) / 'data' / path.name}", "bs=1M", "conv=notrunc")

@@ -7,7 +7,7 @@ import sys
 import time
 from pathlib import Path
 
-from common import brief, judge, run, say
+from common import brief, judge, not_set_up, run, say
 
 OTHERS, SLEEPER = range(4), 4
 
@@ -22,7 +22,7 @@ def case(cluster):
     say("the nodes ended with", [cluster.processes[it].wait() for it in stopped])
     [cluster.start(it) for it in stopped]
     if not cluster.wait(lambda: all(map(cluster.is_mounted, stopped))):
-        return 2
+        return not_set_up()
     cluster.processes[SLEEPER].send_signal(signal.SIGSTOP)
     time.sleep(20)
     Path(cluster.mounts[0], "later").write_bytes(b"saved")

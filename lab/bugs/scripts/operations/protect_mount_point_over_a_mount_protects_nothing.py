@@ -6,7 +6,7 @@ import sys
 import time
 from pathlib import Path
 
-from common import judge, run, say
+from common import judge, not_set_up, run, say
 
 
 def lay_bare(cluster, index):
@@ -29,13 +29,13 @@ def case(cluster):
     hidden = []
     for it, (status, _) in answers.items():
         if not cluster.wait(lambda: all(map(cluster.is_mounted, answers)) and cluster.is_ok()):
-            return 2
+            return not_set_up()
         cluster.stop(it)
         scene = Path(cluster.mounts[it], f"scene{it}")
         saved = run("dd", "if=/dev/urandom", f"of={scene}", "count=8", "conv=fsync", "status=none", limit=5)
         cluster.start(it)
         if not cluster.wait(lambda: cluster.is_mounted(it)):  # noqa: B023
-            return 2
+            return not_set_up()
         say(f"node {it}: a save while it was stopped gave {saved}; after its start the file exists: {scene.exists()}")
         hidden += [it] * (status == 0 and saved[0] == 0 and not scene.exists())
     say(f"BROKEN: saves landed beneath the protected mount points of nodes {hidden}" if hidden else "held")

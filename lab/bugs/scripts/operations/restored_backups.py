@@ -24,7 +24,7 @@ with tempfile.TemporaryDirectory() as top, Cluster(LARKFS, f"{top}/c", COUNT, "-
             cluster.start(index)
         assert cluster.wait(lambda: are_mounted() and cluster.is_ok())
     except AssertionError:
-        sys.exit(2)
+        sys.exit(not_set_up())
     cluster.stop(*EVERYONE)
     for index in EVERYONE:
         shutil.rmtree(data[index])

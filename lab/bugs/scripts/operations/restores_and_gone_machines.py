@@ -50,7 +50,7 @@ with tempfile.TemporaryDirectory() as top, Cluster("larkfs", f"{top}/c", COUNT, 
     try:
         cluster.up()
     except AssertionError:
-        sys.exit(2)
+        sys.exit(not_set_up())
     sums = fill(cluster.mounts, 2, 1 << 20)
     require(cluster.wait(is_well, 180), "no `ok` after the first saves")
     cluster.stop(*EVERYONE)

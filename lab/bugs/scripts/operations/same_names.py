@@ -23,10 +23,10 @@ with tempfile.TemporaryDirectory() as top, Cluster(LARKFS, f"{top}/c", COUNT, "-
     for index in EVERYONE:
         start(cluster, index, index)
     if not cluster.wait(lambda: all(map(cluster.is_mounted, EVERYONE)) and cluster.is_ok()):
-        sys.exit(2)
+        sys.exit(not_set_up())
     sums = fill(cluster.mounts, 3, 2 << 20)
     if not cluster.wait(cluster.is_ok):
-        sys.exit(2)
+        sys.exit(not_set_up())
     seats = cluster.status()["council"]
     plain = [index for index in EVERYONE if index and cluster.status(index)["node"] not in seats]
     off = plain[:3]
@@ -38,7 +38,7 @@ with tempfile.TemporaryDirectory() as top, Cluster(LARKFS, f"{top}/c", COUNT, "-
     for index in set(EVERYONE) - set(off):
         start(cluster, index, dict(zip(moved, off)).get(index, index))
     if not cluster.wait(lambda: cluster.is_mounted(0), 60):
-        sys.exit(2)
+        sys.exit(not_set_up())
     time.sleep(20)
     files, report = read_back(cluster.mounts[:1], sums, 8, len(sums)), cluster.status()
     say("status:", report["health"], "|", " | ".join(it.split(": render")[0] for it in report["concerns"]))

@@ -23,10 +23,10 @@ with tempfile.TemporaryDirectory() as top, Cluster(LARKFS, f"{top}/c", COUNT, "-
     for index in range(COUNT):
         start(cluster, index)
     if not cluster.wait(lambda: all(map(cluster.is_mounted, range(COUNT))) and cluster.is_ok()):
-        sys.exit(2)
+        sys.exit(not_set_up())
     sums = fill(cluster.mounts, 2, 100 << 10)
     if not cluster.wait(cluster.is_ok):
-        sys.exit(2)
+        sys.exit(not_set_up())
     for process in cluster.processes.values():
         os.killpg(process.pid, signal.SIGKILL)
     for process in cluster.processes.values():

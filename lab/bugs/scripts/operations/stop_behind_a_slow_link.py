@@ -37,7 +37,7 @@ with tempfile.TemporaryDirectory() as top, Cluster("larkfs", f"{top}/c", 4, "--c
         cluster.wait(lambda: cluster.is_mounted(index))
     cluster.binary = "larkfs"
     if not cluster.wait(cluster.is_ok):
-        sys.exit(2)
+        sys.exit(not_set_up())
     # A child does the writing, since this process starts programs, and each of those would close and so save the files.
     program = subprocess.Popen([sys.executable, "-c", PROGRAM, cluster.mounts[3], str(MIB), HOW], stdout=subprocess.PIPE)
     program.stdout.readline()

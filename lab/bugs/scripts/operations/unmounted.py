@@ -7,7 +7,7 @@ from common import *
 
 def main(cluster):
     if run("umount", cluster.mounts[2])[0] != 0:
-        return 2
+        return not_set_up()
     node = cluster.processes[2]
     cluster.wait(lambda: node.poll() is not None, 60)
     say("after umount, the node", "goes on" if node.poll() is None else f"has ended with status {node.poll()}")

@@ -7,7 +7,7 @@ Exits 1 if any of that fails, 0 if not, 2 if the case could not be set up.
 """
 import fcntl, mmap, os, resource, shutil, signal, subprocess, sys
 from pathlib import Path
-from common import judge, run, say
+from common import judge, not_set_up, run, say
 
 LOOKS = {
     "read": lambda: Path("data").read_bytes(),
@@ -74,7 +74,7 @@ def case(c):
     status = run("flock", "lock", "sh", "-c", changes, cwd=there)[0]
     c.processes[4].send_signal(signal.SIGCONT)
     if status != 0:
-        return 2
+        return not_set_up()
     ask = lambda program, line: print(line, file=program.stdin) or int(program.stdout.readline())
     inside = os.open(here / "current", os.O_RDONLY)
     counts = [ask(holder, "look")]

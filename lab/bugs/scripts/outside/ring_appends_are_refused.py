@@ -4,7 +4,7 @@ Exits 1 if one gives EAGAIN, 0 if none does, 2 if the case could not be set up.
 """
 import os, sys
 from pathlib import Path
-from common import each, judge, say
+from common import each, judge, not_set_up, say
 
 sys.path.append(str(Path(__file__).resolve().parents[3] / "posix/scenarios"))
 from asynchronous import ASYNCHRONOUS_WRITES, ring_write
@@ -23,7 +23,7 @@ def case(c):
         return refused
 
     if ring_write not in ASYNCHRONOUS_WRITES:
-        return 2
+        return not_set_up()
     refused = sum(each(append, [0, 1]))
     say(f"{refused} of {2 * APPENDS} appends gave EAGAIN")
     return bool(refused)

@@ -4,7 +4,7 @@ unseen_appends.py [privileged]. With the word, the nodes may. Exits 1 if a saved
 """
 import os, sys, time
 from pathlib import Path
-from common import each, judge, say
+from common import each, judge, not_set_up, say
 
 
 def case(c):
@@ -15,7 +15,7 @@ def case(c):
         for node in 1, 2:
             c.stop(node), c.start(node, options=["--risk-wrong-answers"])
         if not c.wait(lambda: c.is_mounted(1) and c.is_mounted(2) and c.is_ok()):
-            return 2
+            return not_set_up()
     Path(c.mounts[0], "log").touch()
 
     def append(node):

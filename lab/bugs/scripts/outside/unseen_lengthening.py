@@ -6,7 +6,7 @@ Exits 1 if that adds zeroes to the save, 0 if not, 2 if the case could not be se
 import os, signal, sys, time
 from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
-from common import judge, say
+from common import judge, not_set_up, say
 
 sys.path.append(str(Path(__file__).resolve().parents[3] / "posix/scenarios"))
 from asynchronous import aio_write
@@ -18,7 +18,7 @@ def case(c):
     c.binary.chmod(0o755)
     c.stop(1), c.start(1, options=["--risk-wrong-answers"])
     if not c.wait(lambda: c.is_mounted(1) and c.is_ok()):
-        return 2
+        return not_set_up()
     here, there = (Path(c.mounts[node], "file") for node in (1, 0))
     os.write(fd := os.open(here, os.O_WRONLY | os.O_CREAT | os.O_DIRECT), b"long"), os.fsync(fd)
     with ThreadPoolExecutor() as threads:

@@ -6,7 +6,7 @@ Exits 1 if that is not so, 0 if it is, 2 if the case could not be set up.
 import ctypes, errno, os, signal, time
 from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
-from common import judge, say
+from common import judge, not_set_up, say
 
 LIBC = ctypes.CDLL(None, use_errno=True)
 TRIES_MAX = 100
@@ -28,7 +28,7 @@ def case(c):
     c.binary.chmod(0o755)
     c.stop(1), c.start(1, options=["--risk-wrong-answers"])
     if not c.wait(lambda: c.is_mounted(1) and c.is_ok()):
-        return 2
+        return not_set_up()
     here, there = (Path(c.mounts[node], "file") for node in (1, 0))
     os.write(fd := os.open(here, os.O_WRONLY | os.O_CREAT), b"long"), os.fsync(fd)
     tries = [tries_to_truncate(fd, size) for size in (0, 4, 0)]

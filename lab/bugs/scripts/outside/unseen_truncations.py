@@ -6,7 +6,7 @@ Exits 1 if either is not so, 0 if both are, 2 if the case could not be set up.
 import os, signal, sys, time
 from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
-from common import judge, say
+from common import judge, not_set_up, say
 
 sys.path.append(str(Path(__file__).resolve().parents[3] / "posix/scenarios"))
 from asynchronous import aio_write
@@ -34,7 +34,7 @@ def case(c):
     c.binary.chmod(0o755)
     c.stop(1), c.start(1, options=["--risk-wrong-answers"])
     if not c.wait(lambda: c.is_mounted(1) and c.is_ok()):
-        return 2
+        return not_set_up()
     with open(f"{c.mounts[1]}/same", "wb", buffering=0) as file:
         file.write(b"same"), os.utime(file.fileno(), (1, 1)), file.truncate()
     same = os.stat(f"{c.mounts[0]}/same")

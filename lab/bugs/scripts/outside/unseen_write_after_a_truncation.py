@@ -3,7 +3,7 @@
 The next plain write must not fail. Exits 1 if it does, 0 if not, 2 if the case could not be set up.
 """
 import ctypes, os
-from common import judge, say
+from common import judge, not_set_up, say
 
 
 def case(c):
@@ -12,7 +12,7 @@ def case(c):
     c.binary.chmod(0o755)
     c.stop(1), c.start(1, options=["--risk-wrong-answers"])
     if not c.wait(lambda: c.is_mounted(1) and c.is_ok()):
-        return 2
+        return not_set_up()
     os.write(log := os.open(f"{c.mounts[1]}/log", os.O_WRONLY | os.O_CREAT), b"one\n")
     os.truncate(f"{c.mounts[0]}/log", 0)
     # Python itself would try again after EINTR.

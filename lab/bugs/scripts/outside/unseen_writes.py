@@ -6,7 +6,7 @@ Exits 1 if a saved record is missing or a plain write fails, 0 if not, 2 if the 
 """
 import ctypes, os, signal
 from pathlib import Path
-from common import judge, say
+from common import judge, not_set_up, say
 
 LIBC = ctypes.CDLL(None, use_errno=True)
 
@@ -23,7 +23,7 @@ def case(c):
     for node in 1, 2:
         c.stop(node), c.start(node, options=["--risk-wrong-answers"])
     if not c.wait(lambda: c.is_mounted(1) and c.is_mounted(2) and c.is_ok()):
-        return 2
+        return not_set_up()
     open_on_both = lambda name: [os.open(f"{c.mounts[node]}/{name}", os.O_WRONLY | os.O_CREAT) for node in (1, 2)]
 
     one, two = open_on_both("log")

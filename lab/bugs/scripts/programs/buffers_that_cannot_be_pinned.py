@@ -6,7 +6,7 @@ Exits 1 if a call has failed only on larkfs, 0 if not, and 2 if this kernel offe
 """
 import contextlib, ctypes, mmap, os, platform, struct, sys
 from pathlib import Path
-from common import judge, say
+from common import judge, not_set_up, say
 
 libc = ctypes.CDLL(None)
 MEMFD_SECRET, PERF_EVENT_OPEN = 447, {"x86_64": 298}.get(platform.machine(), 241)
@@ -41,7 +41,7 @@ def failures(directory, memory):
 
 def case(cluster):
     if len(memory := buffers()) == 1:
-        return 2
+        return not_set_up()
     failed = failures(cluster.mounts[0], memory) - failures(cluster.home, memory)
     say("failed only on larkfs:", sorted(failed))
     return bool(failed)

@@ -5,7 +5,7 @@ import os
 import select
 from pathlib import Path
 
-from common import run, say
+from common import not_set_up, run, say
 from studio import cut_off, folder, judge, start_python, tell
 
 # The first write gets the machine its token, so that it accepts the second during the cut.
@@ -30,7 +30,7 @@ def case(cluster):
     with cut_off(cluster, 0):
         tell(job)
         if not select.select([job.stdout], [], [], 10)[0]:
-            return 2
+            return not_set_up()
         assert job.stdout.readline() == "written\n" and run("make", "-C", there)[0] == 0
     tell(job)
     assert job.wait(120) == 0 and run("make", "-C", there)[0] == 0

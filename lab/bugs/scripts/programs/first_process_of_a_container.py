@@ -7,7 +7,7 @@ Exits 1 if `getcwd` has failed, 0 if not.
 """
 import os, signal, subprocess, sys, time
 from pathlib import Path
-from common import judge, say
+from common import judge, not_set_up, say
 
 JOB = """
 import os, select, sys
@@ -26,7 +26,7 @@ def case(cluster):
     outer = subprocess.Popen(["unshare", "--pid", "--kill-child", sys.executable, "-c", JOB],
                              cwd=shot, stdin=subprocess.PIPE, stdout=subprocess.PIPE, text=True)
     if not outer.stdout.readline():
-        return 2
+        return not_set_up()
     job = int(Path(f"/proc/{outer.pid}/task/{outer.pid}/children").read_text())
     node.send_signal(signal.SIGSTOP)
     time.sleep(4)

@@ -4,7 +4,7 @@ Each node must stay within its cache, which is 16 MiB, and 300 MiB more. Exits 1
 """
 import subprocess, sys, time
 from pathlib import Path
-from common import judge, say
+from common import judge, not_set_up, say
 
 MAPPED_MIB, ALLOWED_MIB, SECONDS = 16, 16 + 300, 10
 PROGRAM = """
@@ -29,7 +29,7 @@ def case(cluster):
     paths[0].write_bytes(bytes(MAPPED_MIB << 20))
     programs = [subprocess.Popen([sys.executable, "-c", PROGRAM, paths[index], str(index)], stdout=subprocess.PIPE) for index in (1, 2)]
     if not all(program.stdout.readline() for program in programs):
-        return 2
+        return not_set_up()
     programs.append(subprocess.Popen(["sync", paths[2]], stderr=subprocess.DEVNULL))
     for second in range(1, SECONDS + 1):
         time.sleep(1)

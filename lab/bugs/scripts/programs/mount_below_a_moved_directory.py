@@ -6,7 +6,7 @@ on the first keeps looking at the old path.
 Exits 1 if a mount has gone, 0 if not.
 """
 import os, signal, sys, time
-from common import judge, run, say
+from common import judge, not_set_up, run, say
 
 MOVES = 30
 
@@ -17,7 +17,7 @@ def case(cluster):
         old, new = f"{here}/old{number}/scratch", f"{here}/new{number}/scratch"
         os.makedirs(old)
         if run("mount", "-t", "tmpfs", "scratch", old)[0] != 0:
-            return 2
+            return not_set_up()
         looker = os.fork()
         while not looker:
             signal.pause() if "control" in sys.argv else os.path.exists(old)

@@ -4,7 +4,7 @@ A writer on node 1 is in a transaction when its node is stopped for a few second
 Any call may fail. Only what succeeded is judged. Exits 1 if the bug shows, 0 if not, 2 if the case could not be set up.
 """
 import os, shutil, signal, sqlite3, subprocess, sys, tempfile, time
-from common import Cluster, say
+from common import Cluster, not_set_up, say
 
 # SQLite lets a program wrap its system calls. The wrapper only chooses the moment of the pause, and then makes the same call.
 WRITER = r'''
@@ -66,7 +66,7 @@ def case(cluster, mode):
     first = subprocess.Popen([sys.executable, "-c", WRITER, f"{cluster.mounts[1]}/{mode}.db", mode, str(node.pid)],
                              stdin=subprocess.PIPE, stdout=subprocess.PIPE, text=True, bufsize=1)
     if first.stdout.readline() != "paused\n":
-        sys.exit(2)
+        sys.exit(not_set_up())
     time.sleep(4)
     committed, second = set(), None
     try:
@@ -101,7 +101,7 @@ with tempfile.TemporaryDirectory() as home, Cluster(shutil.which("larkfs"), f"{h
     try:
         cluster.up()
     except AssertionError:
-        sys.exit(2)
+        sys.exit(not_set_up())
     results = []
     for mode in sys.argv[1:] or ["delete", "truncate", "persist"]:
         cluster.wait(cluster.is_ok)

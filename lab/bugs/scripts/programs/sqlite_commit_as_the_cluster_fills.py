@@ -5,7 +5,7 @@ Exits 1 if a confirmed commit is gone, or if either of two machines cannot use t
 """
 import subprocess, sys
 from pathlib import Path
-from common import judge, run, say
+from common import judge, not_set_up, run, say
 
 # SQLite lets a program wrap its system calls. The wrapper only chooses the moment at which the cluster fills up.
 WRITER = r'''
@@ -59,16 +59,16 @@ def case(c):
     words = [sys.executable, "-c", WRITER, f"{c.mounts[0]}/db"]
     with subprocess.Popen(words, stdin=subprocess.PIPE, stdout=subprocess.PIPE, text=True, bufsize=1) as writer:
         if writer.stdout.readline() != "saved\n":
-            return 2
+            return not_set_up()
         for size in "4M", "4K":
             if run("dd", "if=/dev/urandom", f"of={filler}", f"bs={size}", "oflag=sync,append", "conv=notrunc")[0] != 1:
-                return 2
+                return not_set_up()
         print(file=writer.stdin)
         answer = writer.stdout.readline().strip()
         confirmed.update(["second"] * (answer == "committed"))
         filler.unlink()
         if not c.wait(c.is_ok):
-            return 2
+            return not_set_up()
         if "newcomer" in sys.argv:
             visit(0, "newcomer")
     say(f"the COMMIT: {answer}; the program ends with {writer.returncode}")

@@ -4,7 +4,7 @@ With `early`, it is paused just before that write. The only call that follows is
 Exits 1 if a COMMIT that succeeded is lost or the database is damaged, 0 if not, 2 if the case could not be set up.
 """
 import contextlib, signal, sqlite3, subprocess, sys
-from common import judge, say
+from common import judge, not_set_up, say
 
 # SQLite lets a program wrap its system calls. The wrapper only chooses the moment of the pause.
 WRITER = r'''
@@ -44,7 +44,7 @@ def case(c):
     words = [sys.executable, "-c", WRITER, f"{c.mounts[4]}/db", str(c.processes[4].pid), "24" if "early" in sys.argv else "4096"]
     with subprocess.Popen(words, stdout=subprocess.PIPE, text=True) as first:
         if first.stdout.readline() != "paused\n":
-            return 2
+            return not_set_up()
         has_committed = c.wait(lambda: execute(c.mounts[2], "insert into t values('second')") is not None, 20)
         c.processes[4].send_signal(signal.SIGCONT)
         answer = first.stdout.readline().strip()

@@ -4,7 +4,7 @@ The user owns the data directory; or it is sticky, and he owns the files in it; 
 Exits 1 if root's node serves from it.
 """
 import os, shutil, struct, sys, tempfile
-from common import Cluster, say
+from common import Cluster, not_set_up, say
 
 USER = 60002
 # What `setfacl -m u:60002:rwx` makes of mode 700.
@@ -22,7 +22,7 @@ try:
     with Cluster("larkfs", f"{home}/c", 1, "--capacity", "256MiB") as cluster:
         data = cluster.disk(0) / "data"
         if not serves(cluster):
-            sys.exit(2)
+            sys.exit(not_set_up())
         files = [it for it in data.iterdir() if it.is_file()]
         os.chown(data, USER, USER)
         served += ["his directory"] * serves(cluster)
@@ -36,7 +36,7 @@ try:
         served += ["a directory that an ACL opens to him"] * serves(cluster)
         os.removexattr(data, "system.posix_acl_access")
         if not serves(cluster) and not served:
-            sys.exit(2)
+            sys.exit(not_set_up())
 finally:
     shutil.rmtree(home, ignore_errors=True)
 say(f"the node has served from: {served}")

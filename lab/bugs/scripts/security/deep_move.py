@@ -5,7 +5,7 @@ machine, moves an unrelated directory from one parent to another. Needs root. Ex
 """
 import os, shutil, signal, sys, tempfile, time
 from chains import make_chain
-from common import Cluster, run, say
+from common import Cluster, not_set_up, run, say
 
 VICTIM, HOG, DEPTH, LIMIT, WATCHED = 60001, 60002, 4000, 5, 60
 
@@ -45,7 +45,7 @@ try:
         try:
             cluster.up()
         except AssertionError:
-            sys.exit(2)
+            sys.exit(not_set_up())
         a, b = cluster.mounts[:2]
         run("mkdir", "-p", f"{a}/victim/a/shot", f"{a}/victim/b", user=VICTIM)
         say(f"the victim's move, alone: {max(move(a, turn, 30)[0] for turn in range(2)):.2f} s")
@@ -57,7 +57,7 @@ try:
                 os._exit(0)
         os.close(ready)
         if not os.read(wait, 1):
-            sys.exit(2)
+            sys.exit(not_set_up())
         slowest, end, turn = 0, time.time() + WATCHED, 0
         while time.time() < end:
             time.sleep(0.3)

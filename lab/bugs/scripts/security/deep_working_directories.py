@@ -6,7 +6,7 @@ Exits 1 if the node is ever held for over a second, or if any node loses its lea
 """
 import os, shutil, signal, subprocess, sys, tempfile, time
 from chains import make_chain
-from common import Cluster, say
+from common import Cluster, not_set_up, say
 
 USER, DEPTH, SLEEPERS, WATCHED = 60002, 8000, 6000, 70
 
@@ -35,7 +35,7 @@ try:
         try:
             cluster.up()
         except AssertionError:
-            sys.exit(2)
+            sys.exit(not_set_up())
         # A host that starves a cluster as it forms costs it leases, which is B7. The user has done nothing yet.
         if lapses := lines_about_leases(cluster):
             print(*lapses, sep="\n")
@@ -49,7 +49,7 @@ try:
         os.close(ready)
         try:
             if not os.read(wait, 1):
-                sys.exit(2)
+                sys.exit(not_set_up())
             longest, end = 0, time.time() + WATCHED
             while time.time() < end:
                 began = time.time()

@@ -5,7 +5,7 @@ machine binds its port, and sends 65 fixed bytes to whoever connects. Another me
 peers, and three of them are up. Needs root. Exits 1 if it does not mount.
 """
 import os, shutil, signal, socket, subprocess, sys, tempfile, time
-from common import Cluster, say
+from common import Cluster, not_set_up, say
 
 
 def squat(address):
@@ -35,10 +35,10 @@ try:
         try:
             cluster.up()
         except AssertionError:
-            sys.exit(2)
+            sys.exit(not_set_up())
         cluster.stop(0), cluster.stop(4)
         if not restart(4):
-            sys.exit(2)
+            sys.exit(not_set_up())
         say("with its seed merely down, the member restarts")
         if not (squatter := os.fork()):
             try:

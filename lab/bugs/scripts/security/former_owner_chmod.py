@@ -5,7 +5,7 @@ the same moment. In any order of the three calls the file ends with mode 600: th
 Needs root. Exits 1 if the file ends as root's with mode 666.
 """
 import os, shutil, sys, tempfile, time
-from common import Cluster, say
+from common import Cluster, not_set_up, say
 
 OWNER, ROUNDS = 60002, 10
 
@@ -40,7 +40,7 @@ try:
         try:
             cluster.up()
         except AssertionError:
-            sys.exit(2)
+            sys.exit(not_set_up())
         opened = sum(one_round(*cluster.mounts[:2], number) for number in range(ROUNDS))
 finally:
     shutil.rmtree(home, ignore_errors=True)

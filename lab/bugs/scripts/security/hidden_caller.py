@@ -5,7 +5,7 @@ parked_rename.py, and root gives the directory to another group. Needs root. Exi
 """
 import ctypes, os, shutil, sys, tempfile, threading, time
 from pathlib import Path
-from common import Cluster, run, say
+from common import Cluster, not_set_up, run, say
 from slow_page import SlowPage, libc
 
 USER, TEAM, OTHER_TEAM = 60002, 60010, 60011
@@ -17,7 +17,7 @@ def as_hidden_user(work):
     if not (child := os.fork()):
         try:
             if run("mount", "--bind", f"{home}/empty", f"/proc/{os.getpid()}")[0] != 0:
-                os._exit(2)
+                os._exit(not_set_up())
             os.setgroups([TEAM]), os.setgid(USER), os.setuid(USER)
             work()
             result = "done"
@@ -57,7 +57,7 @@ try:
         try:
             cluster.up()
         except AssertionError:
-            sys.exit(2)
+            sys.exit(not_set_up())
         a, b = cluster.mounts[:2]
         os.mkdir(f"{a}/team"), os.mknod(f"{a}/team/shared"), os.chmod(f"{a}/team/shared", 0o664)
         os.chown(f"{a}/team", 0, TEAM), os.chown(f"{a}/team/shared", 0, TEAM)

@@ -5,7 +5,7 @@ Needs root. Exits 1 if the node then has over 600 MiB.
 """
 import ctypes, os, resource, shutil, signal, sys, tempfile, time
 from pathlib import Path
-from common import Cluster, each, say
+from common import Cluster, each, not_set_up, say
 
 USER, HANDLES = 60002, 3000
 
@@ -21,7 +21,7 @@ try:
         try:
             cluster.up()
         except AssertionError:
-            sys.exit(2)
+            sys.exit(not_set_up())
         directory, node = f"{cluster.mounts[1]}/d", cluster.processes[1].pid
         os.mkdir(directory, 0o755)
         each(lambda number: os.mknod(f"{directory}/{number:0>250}"), range(1000))
@@ -35,7 +35,7 @@ try:
             os.write(ready, b"."), time.sleep(60), os._exit(0)
         os.close(ready)
         if not os.read(wait, 1):
-            sys.exit(2)
+            sys.exit(not_set_up())
         after, own = resident(node), resident(child)
         os.kill(child, signal.SIGKILL)
 finally:

@@ -6,7 +6,7 @@ his threads holds the source's inode lock, in a `write` from a page that is slow
 """
 import ctypes, os, shutil, signal, struct, sys, tempfile, threading, time
 from pathlib import Path
-from common import Cluster, say
+from common import Cluster, not_set_up, say
 
 INTRUDER = 60002
 libc = ctypes.CDLL(None, use_errno=True)
@@ -21,7 +21,7 @@ class SlowPage:
         self.place, device, (held, self.gate) = place, os.open("/dev/fuse", os.O_RDWR), os.pipe()
         options = f"fd={device},rootmode=40000,user_id={INTRUDER},group_id={INTRUDER}"
         if libc.mount(b"slow", place.encode(), b"fuse", 6, options.encode()):
-            sys.exit(2)
+            sys.exit(not_set_up())
         self.server = os.fork()
         while not self.server:
             request = os.read(device, 1 << 21)
@@ -84,7 +84,7 @@ try:
         try:
             cluster.up()
         except AssertionError:
-            sys.exit(2)
+            sys.exit(not_set_up())
         a, b = cluster.mounts[:2]
         os.mkdir(f"{a}/tools"), os.chmod(f"{a}/tools", 0o777)
         page = SlowPage(f"{home}/slow")

@@ -3,7 +3,7 @@
 He listens on the node's port while it is being restarted. Needs root. Exits 1 if the node does not come back.
 """
 import os, shutil, signal, socket, sys, tempfile, time
-from common import Cluster, say
+from common import Cluster, not_set_up, say
 
 USER = 60002
 home = tempfile.mkdtemp()
@@ -11,7 +11,7 @@ try:
     with Cluster("larkfs", f"{home}/c", 1, "--capacity", "256MiB") as cluster:
         cluster.start(0, is_first=True)
         if not cluster.wait(lambda: cluster.is_mounted(0), 30):
-            sys.exit(2)
+            sys.exit(not_set_up())
         cluster.stop(0)
         wait, ready = os.pipe()
         if not (child := os.fork()):

@@ -3,7 +3,7 @@
 Needs root. Exits 1 if any file loses them. With the argument `still` no thread begins or ends.
 """
 import os, struct, sys, threading, time
-from common import judge, say
+from common import judge, not_set_up, say
 from ring import Ring
 
 FALLOCATE, FILES, MODE = 17, 60, 0o6755
@@ -22,7 +22,7 @@ def case(cluster):
         with open(f"{cluster.mounts[0]}/{number}", "wb") as file:
             os.fchmod(file.fileno(), MODE)
             if ring.submit(struct.pack("BBHiQQiI32x", FALLOCATE, 0, 0, file.fileno(), 0, 4096, 0, 0)):
-                return 2
+                return not_set_up()
             lost += os.fstat(file.fileno()).st_mode & MODE != MODE
     done.set()
     say(f"{lost} of {FILES} files have lost their setuid or setgid bit")

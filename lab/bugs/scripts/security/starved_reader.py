@@ -37,7 +37,7 @@ def make_control_group():
             if (group / weight).exists():
                 (group / weight).write_text(least)
                 return group
-    sys.exit(2)
+    sys.exit(not_set_up())
 
 
 def read(path):

@@ -7,7 +7,7 @@ Needs root. Exits 1 if a save takes over 10 s or the lock is lost.
 """
 import fcntl, mmap, os, shutil, signal, sys, tempfile, time
 from pathlib import Path
-from common import Cluster, each, run, say
+from common import Cluster, each, not_set_up, run, say
 
 USER, BYSTANDER, BUSY_LOOPS, FILES, ROUNDS = 60002, 60003, 64, 200, 3
 
@@ -81,7 +81,7 @@ try:
         try:
             cluster.up()
         except AssertionError:
-            sys.exit(2)
+            sys.exit(not_set_up())
         a, b = cluster.mounts[:2]
         locker = child(BYSTANDER, hold_lock)
         slowest = max(one_round(f"top-{number}") for number in range(ROUNDS))

@@ -5,7 +5,7 @@ Another user, on another machine, renames a file of his own to that name at the 
 with EEXIST, or the rename with EPERM. Needs root. Exits 1 if both succeed.
 """
 import os, shutil, sys, tempfile, time
-from common import Cluster, say
+from common import Cluster, not_set_up, say
 
 VICTIM, INTRUDER, ROUNDS = 60001, 60002, 10
 
@@ -57,7 +57,7 @@ try:
         try:
             cluster.up()
         except AssertionError:
-            sys.exit(2)
+            sys.exit(not_set_up())
         lost = sum(one_round(*cluster.mounts[:2], number) for number in range(ROUNDS))
 finally:
     shutil.rmtree(home, ignore_errors=True)

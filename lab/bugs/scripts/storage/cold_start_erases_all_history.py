@@ -9,7 +9,7 @@ import sys
 import time
 from pathlib import Path
 
-from common import brief, judge, run, say
+from common import brief, judge, not_set_up, run, say
 
 KIB, MIB, PUNCH = 1 << 10, 1 << 20, 3
 fallocate = ctypes.CDLL(None).fallocate
@@ -63,7 +63,7 @@ def case(cluster):
         for index in range(cluster.count):
             cluster.start(index), time.sleep(2)
     if not cluster.wait(lambda: all(map(cluster.is_mounted, range(cluster.count))) and cluster.is_ok(), 40):
-        return 2
+        return not_set_up()
     time.sleep(5)
     gone = set(before) - set(names())
     say(

@@ -20,7 +20,7 @@ def main(cluster):
     sums = fill(cluster.mounts[:4], 8, 4 << 20)
     time.sleep(3)
     if not cluster.wait(cluster.is_ok):
-        return 2
+        return not_set_up()
     cluster.stop(LAST, 5, 6)
     for index in (5, 6):
         os.truncate(cluster.disk(index) / "data/fragments", 0)

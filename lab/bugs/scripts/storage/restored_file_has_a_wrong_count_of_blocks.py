@@ -7,7 +7,7 @@ import sys
 import threading
 import time
 
-from common import judge, run, say
+from common import judge, not_set_up, run, say
 
 PIECE, PIECES = 1024, 60000
 
@@ -19,13 +19,16 @@ def case(cluster):
         for piece in range(PIECES):
             os.pwrite(file.fileno(), b"o" * PIECE, 2 * piece * PIECE)
     (cut := threading.Thread(target=os.truncate, args=[path, 10000])).start()
-    time.sleep(10 if "control" in sys.argv else 0.05)
+    while os.path.getsize(f"{cluster.mounts[1]}/d/table") != 10000:
+        pass
+    time.sleep(10 if "control" in sys.argv else 0)
+    say("the truncation has", "yet to return" if cut.is_alive() else "returned")
     run("larkfs", "snapshot", "take", "s", cluster.mounts[1])
     cut.join(), time.sleep(5)
     before = os.stat(path).st_blocks * 512
     os.unlink(path), time.sleep(6)
     if run("larkfs", "restore", path, "--from", "s")[0] != 0:
-        return 2
+        return not_set_up()
     if os.path.getsize(path) == (2 * PIECES - 1) * PIECE:
         say("the snapshot came before the truncation")
         return 2

@@ -24,7 +24,7 @@ def main(cluster):
     time.sleep(10)
     say("one disk is full:", outcomes := [save(mount, f"first-{at}") for at, mount in enumerate(cluster.mounts)])
     if set(outcomes) != {"saved"}:
-        return 2
+        return not_set_up()
     occupy(cluster.disk(1), "system", 0.55)
     time.sleep(10)
     space = os.statvfs(cluster.disk(1))

@@ -8,7 +8,7 @@ import time
 from pathlib import Path
 
 from asynchronous import ASYNCHRONOUS_WRITES
-from common import each, judge, say
+from common import each, judge, not_set_up, say
 
 APPENDS = 50
 # A busy host can hold a machine up for so long that the others go on without it.
@@ -42,7 +42,7 @@ def contest(cluster, write):
 
 def case(cluster):
     failures = [contest(cluster, write) for write in ASYNCHRONOUS_WRITES]
-    return any(failures) if failures else 2
+    return any(failures) if failures else not_set_up()
 
 
 judge(case, 3, "--capacity", "256MiB")

@@ -4,7 +4,7 @@ when it is run again in place on another node. Its stores may not land on that. 
 """
 import ctypes, mmap, os, signal
 from pathlib import Path
-from common import judge, run, say
+from common import judge, not_set_up, run, say
 
 PTRACE_DETACH, PTRACE_SEIZE, PTRACE_O_TRACEEXIT = 17, 0x4206, 0x40
 
@@ -27,7 +27,7 @@ def case(cluster):
     ptrace(PTRACE_SEIZE, job, PTRACE_O_TRACEEXIT)
     os.kill(job, signal.SIGKILL)
     if not os.WIFSTOPPED(os.waitpid(job, 0)[1]):
-        return 2
+        return not_set_up()
     with open(second, "r+b") as file:
         file.write(b"second try")
     ptrace(PTRACE_DETACH, job)

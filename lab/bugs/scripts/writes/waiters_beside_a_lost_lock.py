@@ -5,7 +5,7 @@ With `log`, a program that has a lock file open, and has never held its lock, mu
 """
 import signal, subprocess, sys, time
 from pathlib import Path
-from common import judge, run, say
+from common import judge, not_set_up, run, say
 
 HOLD = "import fcntl, sys; files = [open(it) for it in sys.argv[1:]]; [fcntl.flock(it, 2) for it in files]; print(flush=True); input()"
 # Its first attempt shows that the node has heard of it.
@@ -24,7 +24,7 @@ def case(cluster):
     assert all(run("flock", there / name, "true")[0] == 0 for name in ("empty", "full"))
     cluster.processes[4].send_signal(signal.SIGCONT)
     if not cluster.wait(lambda: cluster.meters(4).get("client_locks_lost_total") == 2, 30):
-        return 2
+        return not_set_up()
     if "log" in sys.argv:
         status, output = run("bash", "-c", 'exec 9<"$0"; echo waiting > "$1"', here / "full", here / "log")
         say(f"a waiter's log: status {status}, {output}")
