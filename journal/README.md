@@ -218,6 +218,7 @@ Its code has been deleted. These entries still say much about Linux.
 - [tiny-bounds.md](tiny-bounds.md): Running the simulator with its limits made tiny finds bugs that ordinary seeds cannot reach.
 - [open-bugs.md](open-bugs.md): Every open bug has a test that is expected to fail, and a row among the known issues. A busy host must not turn either into a false alarm.
 - [lost-verdict.md](lost-verdict.md): One failure of the checker went unrecorded. It was very probably a race that has been cured, and every failing history is now kept.
+- [failures-name-themselves.md](failures-name-themselves.md): Why one run of CI in seven failed. Three causes of four were the product's.
 - [refused-change.md](refused-change.md): What was picked from the change that CI refused, and the cause of each test that had failed.
 - [renamed-tests.md](renamed-tests.md): The former names of tests that could be read only after their neighbours.
 - [changes-up-to-ea180212.md](changes-up-to-ea180212.md): The full changelog of that commit.

@@ -1894,6 +1894,8 @@ A model that wrote none of these changes read each. None is looser.
 | `no_mix_of_calls_makes_a_circle` | An old kernel's `O_RDWR` descriptor no longer excuses a long wait. | To be checked. It is meant to be stricter. |
 | `a_file_whose_writer_has_just_gone_gets_no_new_name_until_an_fsync_has_said_why` | A given time must now leave the mark, and a plain `touch` clear it (N609). | To be checked. |
 | `no_connection_is_made_with_altered_levels_once_either_end_has_reached_level_8`, and the tests of `dialect.rs` | Level 9 is this build's own, so the next level is 10. A fall to level 8 is tried too. | To be checked. |
+| `linked_names_return.py`, `lost_shards.py` | They choose which nodes stay, so that the council and a shard are sure to be lost. | To be checked. |
+| `restored_file_has_a_wrong_count_of_blocks.py` | The snapshot follows the new size's being seen elsewhere, and not 50 ms. | To be checked. |
 | The cases and the model's tests of twins | They went with [their code](twins.md#their-removal). | No replacement is needed. |
 | `scripts/on-kernel` | An idle guest's clock follows the host's, where it leapt to its next timer. | As strict. No scenario or limit has changed. |
 
