@@ -424,6 +424,8 @@ The *first audit of the code* is the [hostile reading of `d214d2e`](../open-bugs
 - [N155](N155-a-stall-tears-an-append.md): A stall tears an append.
 - [N161, N162, N164, N180 and N183](../inode-lock.md): Followers stopped a shared log, truncations starved a machine or landed late, `fsetxattr` waited for a `chown`, and a check went by an old mode.
 - [N156](N156-a-direct-append-was-split.md): A direct append was split.
+- [N606 and N760](N606-N760-an-append-overwrites-a-save.md): An append with `RWF_APPEND` overwrites a saved one.
+- [N682](N682-an-append-from-absent-pages-is-torn.md): An append from absent pages is torn.
 - [N190](N190-an-append-that-waited-for-memory-was-short.md): An append that waited for memory was short.
 - [N157](N157-heir-by-a-mapping-is-missed.md): A lock's heir that has only a mapping is missed after a restart.
 - [N200](N200-a-replaced-keeper-took-a-call.md): A replaced keeper took a call at the bar.

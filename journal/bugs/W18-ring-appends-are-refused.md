@@ -61,3 +61,17 @@ Records that are all alike, such as zeroes, do no harm by themselves. The same p
 That remains, and is a wrong answer where there was an error. The fix was kept, since such a program cannot know where its own two writes land in relation to each other, even on a local disk.
 
 A later review read the functions of Linux that "What is left" cites, in copies of its source. They do as is said. Its attacks on the cure for truncations found nothing, and are listed under [L8](L8-append-flags.md).
+
+## A second refusal
+**Found by** an independent study of tests that fail now and then, at `40c8c4e3`. `writes/contested_end.py` failed in 2 of 24 runs on a crowded host, always on the call straight after the first refusal.
+
+**Cause.** In a contest no call is to begin without the token. A recall sees to that by a pause, which keeps the inode's lock until the token is back. But a recall that finds a request in hand goes on at once, and leaves its pause to an errand.
+A refusal is in hand for as long as its kernel takes to get the true size. The program's next call could then beat that errand to the lock, and go by an old size again.
+
+**Fix.** In a contest a write is answered only with the token here and the true size in the kernel, since its request has the lock that the errand may not get in time (`keep_turn` in `vfs/writes/contests.rs`).
+And a recall lets a write that has the token finish, for up to 250 ms, or it would take the token each time that the size is being set. The pause now regains the token whether or not the node had it when the recall began.
+
+**Cost.** In a contest, and so for a second after a collision, a write can return one handover later.
+
+**Test.** `the_call_after_a_refusal_is_not_refused` in `lab/kernel` forces that order, and got two refusals before. Three machines with random preemption did not show it in 40 seeds.
+Two earlier forms of the forced test passed without the fix too: the size is raised by the other machine's notice, before the refusal, and a late recall finds the token regained.

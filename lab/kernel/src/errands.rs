@@ -20,7 +20,7 @@ use crate::linux::{Linux, Thread};
 use crate::names::Trust;
 use crate::pages::PAGE_BYTES;
 use crate::programs::rename;
-use crate::stops::{REFRESHERS, TOUCHERS};
+use crate::stops::{LOCK_TAKERS, RAISERS, REFRESHERS, TOUCHERS};
 
 const WAKING_TIME: Duration = Duration::from_micros(20);
 
@@ -134,6 +134,7 @@ impl Kernel for Linux {
 
     fn raise_size(&self, vnode: Vnode, size: u64) -> Finished {
         self.run(ErrandId::OTHER, async move |thread| {
+            thread.linux.stops.take_step(RAISERS).await;
             if let Some(inode) = thread.linux.inode(vnode) {
                 if inode.size() < size {
                     thread.linux.note_written(&inode, size);
@@ -232,8 +233,10 @@ impl Kernel for Linux {
     }
 
     fn fsync(&self, vnode: Vnode) -> Finished {
-        let synced =
-            self.run_on_open(vnode, async |thread, inode| _ = thread.fsync(inode, Fh::OF_ERRANDS).await);
+        let synced = self.run_on_open(vnode, async |thread, inode| {
+            thread.linux.stops.take_step(LOCK_TAKERS).await;
+            _ = thread.fsync(inode, Fh::OF_ERRANDS).await
+        });
         if self.emptied_for.get() == Some(self.deaths.get()) { ready(()).boxed_local() } else { synced }
     }
 

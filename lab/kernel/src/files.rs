@@ -51,6 +51,8 @@ pub struct File {
     buffers: Option<Box<File>>,
     /// See [`File::write_and_be_killed`].
     is_writer_killed: Cell<bool>,
+    /// See [`File::fault_after`].
+    present_bytes: Cell<usize>,
 }
 
 impl Drop for File {
@@ -63,6 +65,7 @@ impl Drop for File {
                 is_closed: true,
                 buffers: None,
                 is_writer_killed: Cell::new(false),
+                present_bytes: self.present_bytes.clone(),
             };
             self.opened.linux.host.spawn(async move { _ = file.close().await });
         }
@@ -91,12 +94,18 @@ impl File {
             is_closed: false,
             buffers: None,
             is_writer_killed: Cell::new(false),
+            present_bytes: usize::MAX.into(),
         }
     }
 
     /// From now on a cached write has its bytes in a mapping of that file, and may fault there before each page.
     pub fn take_buffers_from(&mut self, mapped: File) {
         self.buffers = Some(Box::new(mapped));
+    }
+
+    /// From now on a cached write finds a page of its buffer absent after each so many bytes. That ends its request.
+    pub fn fault_after(&self, bytes: usize) {
+        self.present_bytes.set(bytes);
     }
 
     fn begin(&self) -> (Thread, &Rc<Inode>, Fh) {
@@ -278,7 +287,7 @@ impl File {
 
     /// `offset` is ignored if the file was opened to append.
     pub async fn write(&self, offset: u64, data: impl Into<Bytes>) -> Result<()> {
-        self.write_with(SystemCall::PLAIN_WRITE, self.opened.flags.append, offset, data.into()).await
+        self.write_with(SystemCall::PLAIN_WRITE, self.opened.flags.append, Some(offset), data.into()).await
     }
 
     /// A cached write whose thread is killed before the node has read its request, so that Linux takes that back.
@@ -289,32 +298,47 @@ impl File {
 
     /// A write whose system call the node cannot look at.
     pub async fn write_unseen(&self, offset: u64, data: impl Into<Bytes>) -> Result<()> {
-        self.write_with(SystemCall::UNSEEN, self.opened.flags.append, offset, data.into()).await
+        self.write_with(SystemCall::UNSEEN, self.opened.flags.append, Some(offset), data.into()).await
     }
 
     /// A write after `fcntl` has added `O_APPEND`.
     pub async fn append(&self, data: impl Into<Bytes>) -> Result<()> {
-        self.write_with(SystemCall::PLAIN_WRITE, true, 0, data.into()).await
+        self.write_with(SystemCall::PLAIN_WRITE, true, None, data.into()).await
     }
 
     /// The same, by a system call that the node cannot look at.
     pub async fn append_unseen(&self, data: impl Into<Bytes>) -> Result<()> {
-        self.write_with(SystemCall::UNSEEN, true, 0, data.into()).await
+        self.write_with(SystemCall::UNSEEN, true, None, data.into()).await
     }
 
     /// A write with `RWF_APPEND`.
     pub async fn append_once(&self, data: impl Into<Bytes>) -> Result<()> {
         let call = SystemCall::Write { appends: Some(true), parts: 1 };
-        self.write_with(call, self.opened.flags.append, 0, data.into()).await
+        self.write_with(call, self.opened.flags.append, None, data.into()).await
     }
 
-    async fn write_with(&self, call: SystemCall, append: bool, offset: u64, mut data: Bytes) -> Result<()> {
+    /// The same through io_uring.
+    pub async fn append_once_unseen(&self, data: impl Into<Bytes>) -> Result<()> {
+        let call = SystemCall::Unknown { is_asynchronous: true };
+        self.write_with(call, self.opened.flags.append, None, data.into()).await
+    }
+
+    /// `append` is the descriptor's flag. Without an `offset` the call appends all the same.
+    async fn write_with(
+        &self,
+        call: SystemCall,
+        append: bool,
+        offset: Option<u64>,
+        mut data: Bytes,
+    ) -> Result<()> {
         let ((thread, inode, fh), sync) = (self.begin_call(call), self.opened.flags.sync);
         let flags = WriteFlags { direct: self.has_direct_io(), append, sync, clears_set_ids: false };
-        thread.linux.write_lengths.borrow_mut().insert(thread.origin.thread, data.len() as u64);
+        if matches!(call, SystemCall::Write { .. }) {
+            thread.linux.write_lengths.borrow_mut().insert(thread.origin.thread, data.len() as u64);
+        }
         let locked = inode.lock.exclusive().await;
-        let appends = append || matches!(call, SystemCall::Write { appends: Some(true), .. });
-        let mut at = if appends { inode.size() } else { offset };
+        let offset = offset.filter(|_| !append);
+        let mut at = offset.unwrap_or(inode.size());
         let (start, end) = (at, at + data.len() as u64);
         if !flags.direct {
             thread.may_be_preempted().await;
@@ -338,7 +362,10 @@ impl File {
                         .ask(async |vfs, origin| vfs.write(origin, inode.vnode, fh, at, piece, flags).await);
                     write.await.map(|()| len as u64)
                 }
-                false => self.write_through(&thread, at..at + len as u64, &mut data, flags).await,
+                false => {
+                    let len = len.min(self.present_bytes.get()) as u64;
+                    self.write_through(&thread, at..at + len, &mut data, flags).await
+                }
             };
             written = count.map(|count| at += count);
         }

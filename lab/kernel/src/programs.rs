@@ -13,7 +13,7 @@ use crate::files::{File, truncation};
 use crate::inodes::Inode;
 use crate::linux::{Linux, Thread};
 use crate::names::{Dentry, SEARCH, Trust};
-use crate::stops::{BORROWERS, NEXT_RESIZER, REFRESHERS, Stop, TOUCHERS};
+use crate::stops::{BORROWERS, LOCK_TAKERS, NEXT_RESIZER, RAISERS, REFRESHERS, Stop, TOUCHERS};
 
 const READ: u16 = 0o4;
 const WRITE: u16 = 0o2;
@@ -44,6 +44,16 @@ impl Linux {
     /// Stops each errand that is to pass an inode's lock, before it gets in line.
     pub fn stop_touchers(&self) -> Stop {
         self.stops.add(TOUCHERS, 0)
+    }
+
+    /// Stops each errand that is to raise a size, before it does.
+    pub fn stop_raisers(&self) -> Stop {
+        self.stops.add(RAISERS, 0)
+    }
+
+    /// Stops each errand that is to take an inode's lock, before it gets in line for that.
+    pub fn stop_lock_takers(&self) -> Stop {
+        self.stops.add(LOCK_TAKERS, 0)
     }
 
     /// Keeps the next errand that takes another size in from its core, just before it clears the pages.

@@ -14,6 +14,10 @@ pub(crate) const REFRESHERS: u32 = u32::MAX - 1;
 pub(crate) const NEXT_RESIZER: u32 = u32::MAX - 2;
 /// And this for that of every errand that is to pass the inode's lock.
 pub(crate) const TOUCHERS: u32 = u32::MAX - 3;
+/// And this for that of every errand that is to raise a size.
+pub(crate) const RAISERS: u32 = u32::MAX - 4;
+/// And this for that of every errand that is to take an inode's lock by `fsync`.
+pub(crate) const LOCK_TAKERS: u32 = u32::MAX - 5;
 
 #[derive(Default)]
 pub(crate) struct Stops {

@@ -50,13 +50,14 @@ use std::time::Duration;
 
 use futures::future::Shared;
 use larkfs_fs::{
-    Attr, Handle, LockFamily, LockOwner, Place, Revocation, Saving, SetAttr, WriteMode, Written,
+    Attr, Handle, LockFamily, LockOwner, Place, Refusal, Revocation, Saving, SetAttr, WHOLE_APPEND_BYTES_MAX,
+    WriteMode, Written,
 };
 use larkfs_host::{Budget, Permit};
 use larkfs_map::Quotas;
 use scopeguard::ScopeGuard;
 
-use self::appends::FormerEnds;
+use self::appends::{Clues, FormerEnds, Placing};
 use self::closes::Closes;
 use self::contests::Contest;
 use self::copies::Copies;
@@ -68,8 +69,8 @@ use self::holes::Clearing;
 use self::order::Order;
 use self::originals::Originals;
 use self::pauses::Pauses;
-use self::pieces::FirstPiece;
 pub(crate) use self::pieces::Waiter;
+use self::pieces::{FirstPiece, Progress};
 pub(crate) use self::remnants::Exposed;
 use self::remnants::Remnants;
 pub(crate) use self::shares::Shares;
@@ -127,6 +128,7 @@ pub(crate) struct Writing {
     pub originals: Originals,
     pub copies: Copies,
     pub pauses: Pauses,
+    progress: RefCell<Option<Progress>>,
     pub queued_fsync: Queued,
     pub queued_touch: Queued,
     pub remnants: Remnants,
@@ -166,7 +168,7 @@ impl Vfs {
         let (pages, len) = (self.pages.of(vnode).ok_or(Error::Unusable)?, data.len() as u64);
         let (aim, is_cached) = (offset..offset + len, !flags.direct);
         let _shown = pages.writing.order.begin(is_cached.then(|| aim.clone()));
-        self.forget_cut_if_ended(&pages).await;
+        self.note_write(&pages, fh, origin.thread, offset).await;
         let _changing = pages.begin_change();
         let _locked = pages.writing.former_ends.begin_request();
         self.note_locked(vnode);
@@ -185,7 +187,8 @@ impl Vfs {
         });
         let old_end =
             pages.writing.former_ends.lowest().unwrap_or(u64::MAX).min(*self.kernel_sizes(vnode).start());
-        let (mut stale, mut _overwriting) = (is_cached.then(|| offset.min(old_end)..aim.end), None);
+        let stale_if_refused = is_cached.then(|| offset.min(old_end)..aim.end);
+        let (mut stale, mut _overwriting) = (stale_if_refused.clone(), None);
         let (mut growing, mut overtaken, mut must_be_announced) = (None, None, false);
         let written: Result<()> = async {
             let vet = is_cached.then(|| pages.writing.cuts.vet(offset));
@@ -211,68 +214,104 @@ impl Vfs {
             if flags.sync && is_cached && earlier_pieces.is_none() {
                 self.client.save(vnode.ino()).await?;
             }
-            self.client.wait_for_room(handle, data.len()).await?;
-            let place = self.place(origin, &pages, handle, &aim, flags.append).await?;
-            if flags.direct && place == Place::End && !may_be_later_piece && pages.may_have(&WHOLE_FILE) {
-                Box::pin(self.lower_before_append(&pages, &aim)).await;
-            }
-            let may_go_on = self.may_go_on(origin, &aim, place, flags).await;
-            // The pieces of a synchronous write are saved together, by the `FSYNC` that follows them.
-            let awaits_fsync = flags.sync && is_cached && (may_go_on || may_be_later_piece);
-            match place {
-                Place::End if self.client.is_amid_append(vnode.ino()) => {}
-                // Cached reads stop at the size that this call sets, which could lie within another machine's record.
-                Place::End if flags.direct && !may_go_on && !pages.padding.has_cached_handle() => {
-                    self.acquire(&pages, handle, WriteMode::Append).await?
+            let mut clues = Clues { has_o_append: flags.append, may_append: false, was_misplaced: false };
+            let (written, place, start, may_go_on, awaits_fsync, wanted, _appending) = loop {
+                self.client.wait_for_room(handle, data.len()).await?;
+                clues.may_append = clues.may_append || self.may_append(origin, &pages, offset).await;
+                let Placing { place, expected_size } =
+                    self.place(origin, &pages, handle, &aim, clues).await?;
+                if place != Place::End {
+                    self.client.save_before_write(handle, offset).await?;
                 }
-                // No other machine must append between the pieces of an append.
-                _ => self.acquire(&pages, handle, WriteMode::Write).await?,
-            }
-            if flags.direct && place != Place::End {
-                self.show_direct_write(&pages, offset, &data).await;
-            }
-            let last_piece = pages.writing.pauses.first_piece.get();
-            if last_piece.is_some_and(|it| it.is_cut_before(origin.thread, offset)) {
-                return Err(Error::Interrupted);
-            }
-            pages.writing.originals.unpin();
-            pages.writing.pauses.is_unfinished.set(may_go_on);
+                if flags.direct && place == Place::End && !may_be_later_piece && pages.may_have(&WHOLE_FILE) {
+                    Box::pin(self.lower_before_append(&pages, &aim)).await;
+                }
+                let has_rest = match is_cached && place == Place::End {
+                    true => self.has_rest(origin, &pages, &aim).await,
+                    false => None,
+                };
+                let may_go_on = has_rest == Some(true) || self.may_go_on(origin, &aim, place, flags).await;
+                // The pieces of a synchronous write are saved together, by the `FSYNC` that follows them.
+                let awaits_fsync = flags.sync && is_cached && (may_go_on || may_be_later_piece);
+                match place {
+                    Place::End if self.client.is_amid_append(vnode.ino()) => {}
+                    // Cached reads stop at the size that this call sets, which could lie within another machine's record.
+                    Place::End if flags.direct && !may_go_on && !pages.padding.has_cached_handle() => {
+                        self.acquire(&pages, handle, WriteMode::Append).await?
+                    }
+                    // No other machine must append between the pieces of an append.
+                    _ => self.acquire(&pages, handle, WriteMode::Write).await?,
+                }
+                if expected_size.is_some_and(|it| Some(it) != self.client.size(vnode.ino())) {
+                    clues.was_misplaced = true;
+                    continue;
+                }
+                if flags.direct && place != Place::End {
+                    self.show_direct_write(&pages, offset, &data).await;
+                }
+                let last_piece = pages.writing.pauses.first_piece.get();
+                if last_piece.is_some_and(|it| it.is_cut_before(origin.thread, offset)) {
+                    return Err(Error::Interrupted);
+                }
+                pages.writing.originals.unpin();
+                pages.writing.pauses.is_unfinished.set(may_go_on);
 
-            let start = if place == Place::End { self.client.size(vnode.ino()) } else { Some(offset) };
-            let lands = start.map_or(aim.clone(), |start| start..start + len);
-            let least_size = lands.end.min(*self.kernel_sizes(vnode).start());
-            growing = (aim.end > least_size).then(|| pages.padding.begin_growth());
-            stale = (!is_cached || start != Some(offset)).then(|| {
-                _overwriting = Some(Stores::ignore(&pages, lands.clone()));
-                offset.min(lands.start)..aim.end.max(lands.end)
-            });
-            // The kernel has taken another machine's save for a hole.
-            if is_cached && old_end < offset && self.client.size(vnode.ino()).is_none_or(|it| it > old_end) {
-                stale = Some(stale.clone().map_or(old_end..aim.end, |it| it.start.min(old_end)..it.end));
-            }
-            let is_behind = self.client.size(vnode.ino()) > Some(*self.kernel_sizes(vnode).start());
-            pages.writing.is_behind_others.update(|is| is || is_behind || start.is_none());
-            if is_behind && is_cached && stale.is_some() {
-                self.note_strays(&pages, *self.kernel_sizes(vnode).start()..aim.end);
-            }
-            let revoke = revocation(flags.clears_set_ids);
-            let saving = match is_sync && !awaits_fsync {
-                false if may_go_on => Saving::WithNext,
-                true => Saving::Now,
-                false => Saving::Later,
+                let start = if place == Place::End { self.client.size(vnode.ino()) } else { Some(offset) };
+                let lands = start.map_or(aim.clone(), |start| start..start + len);
+                let least_size = lands.end.min(*self.kernel_sizes(vnode).start());
+                growing = (aim.end > least_size).then(|| pages.padding.begin_growth());
+                stale = (!is_cached || start != Some(offset)).then(|| {
+                    _overwriting = Some(Stores::ignore(&pages, lands.clone()));
+                    offset.min(lands.start)..aim.end.max(lands.end)
+                });
+                // The kernel has taken another machine's save for a hole.
+                if is_cached
+                    && old_end < offset
+                    && self.client.size(vnode.ino()).is_none_or(|it| it > old_end)
+                {
+                    stale = Some(stale.clone().map_or(old_end..aim.end, |it| it.start.min(old_end)..it.end));
+                }
+                let is_behind = self.client.size(vnode.ino()) > Some(*self.kernel_sizes(vnode).start());
+                pages.writing.is_behind_others.update(|is| is || is_behind || start.is_none());
+                if is_behind && is_cached && stale.is_some() {
+                    self.note_strays(&pages, *self.kernel_sizes(vnode).start()..aim.end);
+                }
+                let revoke = revocation(flags.clears_set_ids);
+                let is_guess_at_end = expected_size == Some(offset);
+                // The kernel has split it only if a page of its buffer was absent, which is too rare to be worth a look.
+                let may_have_faulted = is_cached
+                    && (len as usize) < WHOLE_APPEND_BYTES_MAX
+                    && (is_guess_at_end || place == Place::End && has_rest.is_none());
+                let saving = match is_sync && !awaits_fsync {
+                    false if may_go_on => Saving::WithNext,
+                    false if may_have_faulted => Saving::AfterCall,
+                    true => Saving::Now,
+                    false => Saving::Later,
+                };
+                let is_at_end = start == self.client.size(vnode.ino());
+                let appending = (flags.direct && place == Place::End).then(|| pages.padding.begin_append());
+                let may_be_first = may_go_on && (is_at_end || saving == Saving::WithNext);
+                let may_be_split =
+                    may_have_faulted || flags.direct && is_guess_at_end && len >= REQUEST_PAGES_MIN;
+                // Its call has not been looked at, since `RWF_APPEND` makes no difference to where it lands.
+                let is_in_doubt = may_be_split && !may_be_first && place != Place::End;
+                let shows_in_size = place != Place::End && *self.kernel_sizes(vnode).end() < aim.end;
+                let first_piece = (may_be_first || may_be_split)
+                    .then(|| FirstPiece::new(fh, origin.thread, aim.end, shows_in_size, is_in_doubt));
+                pages.writing.pauses.first_piece.set(first_piece);
+                let is_saved_apart = may_be_first && place == Place::End && saving == Saving::Now;
+                let wanted = is_saved_apart.then(|| self.client.want_write(vnode.ino()));
+                let write = larkfs_fs::Write { place, data: data.clone(), revoke, saving, expected_size };
+                match self.client.write_unannounced(handle, write).await {
+                    Err(larkfs_fs::Error::Refused(Refusal::Changed)) if expected_size.is_some() => {
+                        pages.writing.pauses.first_piece.set(last_piece);
+                        pages.writing.order.withdraw();
+                        (stale, growing, _overwriting) = (stale_if_refused.clone(), None, None);
+                        clues.was_misplaced = true;
+                    }
+                    written => break (written?, place, start, may_go_on, awaits_fsync, wanted, appending),
+                }
             };
-            let is_at_end = start == self.client.size(vnode.ino());
-            let _appending = (flags.direct && place == Place::End).then(|| pages.padding.begin_append());
-            let may_be_first = may_go_on && (is_at_end || saving == Saving::WithNext);
-            // Its call has not been looked at, since `RWF_APPEND` makes no difference to where it lands.
-            let is_in_doubt = flags.direct && place != Place::End && is_at_end && len >= REQUEST_PAGES_MIN;
-            let shows_in_size = place != Place::End && *self.kernel_sizes(vnode).end() < aim.end;
-            let first_piece = (may_be_first || is_in_doubt)
-                .then(|| FirstPiece::new(fh, origin.thread, aim.end, shows_in_size, is_in_doubt));
-            pages.writing.pauses.first_piece.set(first_piece);
-            let is_saved_apart = may_be_first && place == Place::End && saving == Saving::Now;
-            let wanted = is_saved_apart.then(|| self.client.want_write(vnode.ino()));
-            let written = self.client.write_unannounced(handle, place, data, revoke, saving).await?;
             // Otherwise the `FSYNC` that follows waits for that.
             must_be_announced = written == Written::Committed && !(flags.sync && is_cached);
             wanted.into_iter().for_each(|wanted| self.keep_token_for_rest(&pages, wanted));
@@ -327,6 +366,9 @@ impl Vfs {
         }
         if let Some(may_go_on) = overtaken {
             Box::pin(self.reach_own_append(&pages, may_go_on)).await;
+        }
+        if !pages.writing.pauses.is_unfinished.get() {
+            self.keep_turn(&pages, fh.handle()).await;
         }
         Ok(())
     }

@@ -6,6 +6,7 @@ mod caching;
 mod cluster;
 mod ends;
 mod failed_mappers;
+mod guesses;
 mod handles;
 mod held_back;
 mod holes;

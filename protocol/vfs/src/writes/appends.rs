@@ -5,6 +5,9 @@
 //! aims at a size that another machine has just made false, and only then is its system call looked at. That shows no flags for
 //! io_uring, so such a request is refused if they would make a difference.
 //!
+//! A write that aims at the true end is thus placed by a **guess**, which holds for as long as the file keeps that size. The
+//! client and the manager check that, and the write is otherwise placed again.
+//!
 //! `O_APPEND` is believed until its handle has been seen to write in place. Nearly all such writes are appends, and those of a
 //! shared log would otherwise be refused whenever another machine's had overtaken them.
 
@@ -20,7 +23,6 @@ use larkfs_fs::{Allocate, Attr, Handle, Place, Revocation, Seek, WriteMode};
 use larkfs_host::Signal;
 
 use crate::error::{Error, Result};
-use crate::ids::Vnode;
 use crate::kernel::SystemCall;
 use crate::notes::{Note, Noted};
 use crate::pages::{FilePages, STUCK_AFTER};
@@ -37,6 +39,8 @@ pub(crate) struct FormerEnds {
     sizes: RefCell<Vec<Rc<Sizes>>>,
     /// Where the last append would go on, if the kernel has split it, and its thread.
     next_piece: Cell<Option<(u64, u32)>>,
+    /// The last write may have been an append, though it was not placed as one.
+    is_guess_at_end: Cell<bool>,
     /// [`Lapses::count`](crate::lapses::Lapses::count) when no call was going by an old size.
     pub checked_at_lapse: Cell<u64>,
     /// The handles that have written in place although they have `O_APPEND`.
@@ -78,6 +82,24 @@ impl FormerEnds {
     }
 }
 
+/// Where a write goes.
+#[derive(Clone, Copy)]
+pub(super) struct Placing {
+    pub place: Place,
+    /// If its call's flags are not known: the size at which they make no difference.
+    pub expected_size: Option<u64>,
+}
+
+/// What is known of a write before it is placed.
+#[derive(Clone, Copy)]
+pub(super) struct Clues {
+    pub has_o_append: bool,
+    /// See [`Vfs::may_append`].
+    pub may_append: bool,
+    /// The file has lacked the size that an earlier placing expected.
+    pub was_misplaced: bool,
+}
+
 impl Vfs {
     pub(super) async fn place(
         &self,
@@ -85,38 +107,80 @@ impl Vfs {
         pages: &FilePages,
         handle: Handle,
         aim: &Range<u64>,
-        has_o_append: bool,
-    ) -> Result<Place> {
-        let (former, offset) = (&pages.writing.former_ends, aim.start);
-        let may_append = self.may_append(origin, pages, offset).await;
+        clues: Clues,
+    ) -> Result<Placing> {
+        let former = &pages.writing.former_ends;
         former.next_piece.take();
-        let call = match !has_o_append && (!may_append || self.is_end(pages, handle, offset).await?) {
-            true => SystemCall::PLAIN_WRITE,
-            false => self.call_of_write(origin, former, handle, has_o_append).await,
-        };
-        let is_in_doubt = may_append && former.overriding.borrow().contains(&handle);
-        let appends = match call {
-            SystemCall::Write { appends, .. } => appends.unwrap_or(has_o_append),
-            // io_uring may write on a thread's way out of any call.
-            _ if has_o_append && (!is_in_doubt || self.is_end(pages, handle, offset).await?) => may_append,
-            _ if !Box::pin(self.could_have_come_first(pages, handle, aim)).await => {
-                pages.writing.contest.renew(self.host.now());
-                Box::pin(self.settle_unasked(pages.vnode())).await;
-                // The size may not fall while this call has a page.
-                if self.kernel_sizes(pages.vnode()).contains(&offset) {
-                    self.settle_after_lock(pages.vnode());
-                }
-                former.checked_at_lapse.set(self.lapses.count());
-                return Err(refusal(call));
-            }
-            _ => false,
-        };
-        if may_append && pages.writing.contest.is_on(self.host.now()) {
+        let placing = self.choose_place(origin, pages, handle, aim, clues).await?;
+        if clues.may_append && pages.writing.contest.is_on(self.host.now()) {
             pages.writing.contest.renew(self.host.now());
         }
-        former.overriding.borrow_mut().extend((has_o_append && !appends).then_some(handle));
+        let appends = placing.place == Place::End;
+        former.overriding.borrow_mut().extend((clues.has_o_append && !appends).then_some(handle));
+        former.is_guess_at_end.set(placing.expected_size == Some(aim.start));
         former.next_piece.set(appends.then_some((aim.end, origin.thread)));
-        Ok(if appends { Place::End } else { Place::At(offset) })
+        Ok(placing)
+    }
+
+    async fn choose_place(
+        &self,
+        origin: Origin,
+        pages: &FilePages,
+        handle: Handle,
+        aim: &Range<u64>,
+        Clues { has_o_append, may_append, was_misplaced }: Clues,
+    ) -> Result<Placing> {
+        let (former, ino, offset) = (&pages.writing.former_ends, pages.vnode().ino(), aim.start);
+        let known = |appends| Placing {
+            place: if appends { Place::End } else { Place::At(offset) },
+            expected_size: None,
+        };
+        let guessed = |size| Placing { place: Place::At(offset), expected_size: Some(size) };
+        // An unsaved append may land further on than it shows, and so where this write aims.
+        let is_end_in_doubt = may_append && (was_misplaced || self.client.has_unsaved_appends(ino));
+        if !has_o_append && !may_append {
+            return Ok(known(false));
+        } else if !has_o_append && !is_end_in_doubt && self.is_end(pages, handle, offset).await? {
+            return Ok(guessed(offset));
+        }
+        let call = self.call_of_write(origin, former, handle, has_o_append).await;
+        if let SystemCall::Write { appends, .. } = call {
+            return Ok(known(appends.unwrap_or(has_o_append)));
+        }
+        // io_uring may write on a thread's way out of any call.
+        let is_believed = !may_append || !former.overriding.borrow().contains(&handle);
+        if has_o_append && (is_believed || self.is_end(pages, handle, offset).await?) {
+            return Ok(known(may_append));
+        }
+        // Otherwise the token might go each time that the file is searched below.
+        if was_misplaced {
+            pages.writing.contest.renew(self.host.now());
+        }
+        if !has_o_append && is_end_in_doubt {
+            self.end_last_call(pages);
+            self.client.save_unannounced(ino).await?;
+        }
+        if !has_o_append && self.is_end(pages, handle, offset).await? {
+            return Ok(guessed(offset));
+        }
+        match self.client.size(ino) {
+            Some(size) if Box::pin(self.could_have_come_first(pages, handle, aim)).await => Ok(guessed(size)),
+            _ => {
+                Box::pin(self.prepare_for_second_try(pages, handle, offset)).await;
+                Err(refusal(call))
+            }
+        }
+    }
+
+    async fn prepare_for_second_try(&self, pages: &FilePages, handle: Handle, offset: u64) {
+        pages.writing.contest.renew(self.host.now());
+        self.settle_unasked(pages.vnode()).await;
+        self.keep_turn(pages, handle).await;
+        // The size may not fall while this call has a page.
+        if self.kernel_sizes(pages.vnode()).contains(&offset) {
+            self.settle_after_lock(pages.vnode());
+        }
+        pages.writing.former_ends.checked_at_lapse.set(self.lapses.count());
     }
 
     /// An `io_submit` is as good as a plain call, if all of its writes would go the same way.
@@ -148,12 +212,6 @@ impl Vfs {
         let (vfs, vnode) = (self.shared(), pages.vnode());
         let reached = self.detach(async move { vfs.settle_unasked(vnode).await });
         pages.writing.append_reached.set(Some(reached.boxed_local().shared()));
-    }
-
-    /// Whether a cached append's piece that ends here is its last. The kernel keeps the size at which the call began.
-    pub(super) async fn is_end_of_append(&self, origin: Origin, vnode: Vnode, end: u64) -> bool {
-        let (len, copy) = futures::join!(self.kernel.write_length(origin), self.kernel.peek(vnode));
-        len.zip(copy).is_some_and(|(len, copy)| copy.size.checked_add(len) == Some(end))
     }
 
     pub(super) async fn await_reach_of_appends(&self, pages: &FilePages) {
@@ -193,7 +251,9 @@ impl Vfs {
 
     /// Whether a write aims where an append would.
     pub(super) async fn may_append(&self, origin: Origin, pages: &FilePages, offset: u64) -> bool {
-        pages.writing.former_ends.next_piece.get() == Some((offset, origin.thread))
+        let former = &pages.writing.former_ends;
+        former.next_piece.get() == Some((offset, origin.thread))
+            || former.is_guess_at_end.get() && pages.writing.pauses.first_piece.get().is_some()
             || self.was_end(pages, offset).await
     }
 

@@ -8,7 +8,7 @@ use std::rc::Rc;
 use std::time::Duration;
 
 use larkfs_base::Instant;
-use larkfs_fs::WriteMode;
+use larkfs_fs::{Handle, WriteMode};
 
 use crate::pages::FilePages;
 use crate::vfs::Vfs;
@@ -37,6 +37,24 @@ impl Contest {
 }
 
 impl Vfs {
+    /// The last step of a write. Its program's next call may get the inode's lock before any pause does, so in a contest it is
+    /// answered only with the token here, and the true size in the kernel.
+    pub(super) async fn keep_turn(&self, pages: &FilePages, handle: Handle) {
+        let Some(end) = pages.writing.contest.until.get().filter(|&it| it > self.host.now()) else { return };
+        let vnode = pages.vnode();
+        let is_ready = async {
+            while self.acquire(pages, handle, WriteMode::Write).await.is_ok()
+                && self.client.size(vnode.ino()) > Some(*self.kernel_sizes(vnode).start())
+            {
+                self.settle_unasked(vnode).await;
+                if self.client.holds_write(handle, WriteMode::Write) {
+                    break;
+                }
+            }
+        };
+        let _or_the_contest_is_over = self.host.until(end, Box::pin(is_ready)).await;
+    }
+
     /// A pause for the client. If that gives up its token in a contest, the pause goes on until the token is back.
     pub(crate) async fn pause_for_client(
         self: Rc<Self>,
@@ -49,9 +67,8 @@ impl Vfs {
                 .any_writer(vnode)
                 .is_some_and(|fh| vfs.client.holds_write(fh.handle(), WriteMode::Write))
         };
-        let had_token = holds_token();
         scopeguard::guard(self.clone().pause_writes(pages.clone(), drops_pages).await, move |pause| {
-            if pages.writing.contest.is_on(self.host.now()) && had_token && !holds_token() {
+            if pages.writing.contest.is_on(self.host.now()) && !holds_token() {
                 self.regain_token(vnode, Some(WriteMode::Write), pause);
             }
         })

@@ -1,7 +1,7 @@
 //! Keeping the pieces of a write together.
 //!
-//! The kernel splits a cached write after its first page, and a direct append after 256 pages of memory. If the first piece were
-//! saved and the token let go, another machine's write would come before the rest.
+//! The kernel splits a cached write after its first page, and wherever a page of its buffer is absent. It splits a direct one after
+//! 256 pages of memory. If the first piece were saved and the token let go, another machine's write would come before the rest.
 //! So a save or a recall also waits until the rest has been taken, or the call is known to have ended.
 //!
 //! The call may itself be waiting for that recall, as when its bytes are in a mapping. So in the end it is **cut short**: its
@@ -10,9 +10,12 @@
 //! But a rest that the node has in hand may only be waiting for memory, which first pieces hold. A save then goes ahead **apart**
 //! from it, and the token is kept. Only a recall or a stop cuts such a call short.
 
+use std::ops::Range;
+use std::pin::pin;
 use std::rc::Rc;
 use std::time::Duration;
 
+use futures::future::select;
 use larkfs_base::Instant;
 
 use crate::ids::Fh;
@@ -43,7 +46,7 @@ pub(super) struct FirstPiece {
     end: u64,
     /// The kernel's size reaches `end` only when the call ends.
     shows_in_size: bool,
-    /// It is direct, and has a rest that matters only if its call has `RWF_APPEND`.
+    /// It has a rest that matters only if its call has `RWF_APPEND`.
     is_in_doubt: bool,
     awaited_since: Option<Instant>,
     is_saved_apart: bool,
@@ -73,9 +76,43 @@ impl FirstPiece {
     }
 }
 
+/// How far the call of the last cached append has got.
+pub(super) struct Progress {
+    thread: u32,
+    call: Range<u64>,
+    piece: Range<u64>,
+}
+
 impl Vfs {
+    /// Whether a cached append has bytes beyond this piece. `None` if its length cannot be seen.
+    pub(super) async fn has_rest(
+        &self,
+        origin: Origin,
+        pages: &FilePages,
+        piece: &Range<u64>,
+    ) -> Option<bool> {
+        let len = self.kernel.write_length(origin).await?;
+        let mut progress = pages.writing.progress.borrow_mut();
+        let is_same_call = |it: &Progress| {
+            (it.thread, it.call.end - it.call.start) == (origin.thread, len)
+                && (it.piece == *piece || it.piece.end == piece.start && piece.end <= it.call.end)
+        };
+        let call = progress.take().filter(is_same_call).map(|it| it.call);
+        let call = call.unwrap_or(piece.start..piece.start.saturating_add(len));
+        let has_rest = piece.end < call.end;
+        *progress = Some(Progress { thread: origin.thread, call, piece: piece.clone() });
+        Some(has_rest)
+    }
+
     /// See [`larkfs_fs::Kernel::finish_append`].
     pub(crate) async fn finish_append(self: Rc<Self>, pages: Rc<FilePages>, waiter: Waiter) {
+        // A program that goes on writing leaves only an instant between two calls.
+        let pauses = &pages.writing.pauses;
+        let ended = pauses.lock.wait_until(|| pauses.first_piece.get().is_none());
+        select(pin!(ended), pin!(self.follow_call(&pages, waiter))).await;
+    }
+
+    async fn follow_call(&self, pages: &Rc<FilePages>, waiter: Waiter) {
         let (first, mut in_line) = (&pages.writing.pauses.first_piece, None);
         // Without the token, the piece is stranded or has been saved already.
         while let Some(mut piece) = first.get().filter(|it| !it.is_cut_short)
@@ -91,9 +128,9 @@ impl Vfs {
             let now = self.host.now();
             let waited = now - *piece.awaited_since.get_or_insert(now);
             first.set(Some(piece));
-            let has_ended = self.has_call_ended(&pages, piece).await || self.is_no_append(piece).await;
+            let has_ended = self.has_call_ended(pages, piece).await || self.is_no_append(piece).await;
             if first.get().is_none_or(|it| (it.thread, it.end) != (piece.thread, piece.end)) {
-                continue;
+                in_line = Some((piece.end, self.take_lock(pages)));
             } else if has_ended {
                 first.set(None);
             } else if waited >= STARVATION_TIME_MAX && waiter != Waiter::Recall && pages.is_changing() {
@@ -101,14 +138,14 @@ impl Vfs {
                     first.update(|it| {
                         it.map(|it| FirstPiece { awaited_since: None, is_saved_apart: true, ..it })
                     });
-                    self.keep_token_for_rest(&pages, self.client.want_write(pages.vnode().ino()));
+                    self.keep_token_for_rest(pages, self.client.want_write(pages.vnode().ino()));
                 }
             } else if waited >= STARVATION_TIME_MAX {
                 tracing::warn!(vnode = ?pages.vnode(), "a write has stalled, and its first part is saved alone");
                 first.set(Some(FirstPiece { is_cut_short: true, ..piece }));
             } else {
                 in_line = in_line.filter(|(end, _)| *end == piece.end);
-                in_line.get_or_insert_with(|| (piece.end, self.take_lock(&pages)));
+                in_line.get_or_insert_with(|| (piece.end, self.take_lock(pages)));
                 self.host.sleep(LOOK_INTERVAL).await;
             }
         }
@@ -129,14 +166,21 @@ impl Vfs {
         });
     }
 
-    /// A call that has stalled may have had no further piece, and then the next must not be refused. This is a request's
-    /// first step, since the node may raise the size once it knows of that.
-    pub(super) async fn forget_cut_if_ended(&self, pages: &FilePages) {
-        if let Some(piece) = pages.writing.pauses.first_piece.get().filter(|it| it.is_cut_short)
-            && self.has_call_ended(pages, piece).await
+    /// A write's first step, since it may go on to wait for a save that waits for the last call, and the node may raise the
+    /// size. A call that has stalled may have had no further piece, and then the next must not be refused.
+    pub(super) async fn note_write(&self, pages: &FilePages, fh: Fh, thread: u32, offset: u64) {
+        if let Some(piece) = pages.writing.pauses.first_piece.get()
+            && ((piece.fh, piece.thread, piece.end) != (fh, thread, offset)
+                || piece.is_cut_short && self.has_call_ended(pages, piece).await)
         {
-            pages.writing.pauses.first_piece.set(None);
+            self.end_last_call(pages);
         }
+    }
+
+    /// For a write that is no later piece.
+    pub(super) fn end_last_call(&self, pages: &FilePages) {
+        pages.writing.pauses.note_new_call();
+        self.client.end_write(pages.vnode().ino());
     }
 
     async fn is_no_append(&self, piece: FirstPiece) -> bool {
