@@ -425,6 +425,8 @@ The *first audit of the code* is the [hostile reading of `d214d2e`](../open-bugs
 - [N161, N162, N164, N180 and N183](../inode-lock.md): Followers stopped a shared log, truncations starved a machine or landed late, `fsetxattr` waited for a `chown`, and a check went by an old mode.
 - [N156](N156-a-direct-append-was-split.md): A direct append was split.
 - [N606 and N760](N606-N760-an-append-overwrites-a-save.md): An append with `RWF_APPEND` overwrites a saved one.
+- [N602, N633 and N701](N602-N633-N701-locked-files-wait-for-each-other.md): Locked files wait for each other.
+- [N625 and N684](N625-N684-a-look-waits-for-an-execve.md): A look at a program waits for its `execve`.
 - [N682](N682-an-append-from-absent-pages-is-torn.md): An append from absent pages is torn.
 - [N190](N190-an-append-that-waited-for-memory-was-short.md): An append that waited for memory was short.
 - [N157](N157-heir-by-a-mapping-is-missed.md): A lock's heir that has only a mapping is missed after a restart.

@@ -61,6 +61,17 @@ fn nor_do_they_on_linux_6_12() {
 }
 
 #[test]
+fn no_look_at_a_program_waits_for_its_execve() {
+    run("execs");
+}
+
+#[test]
+#[ignore = "takes minutes, under an emulator"]
+fn nor_on_a_kernel_that_closes_descriptors_under_its_lock() {
+    run_on_kernel("6.1.0-47", "execs", "");
+}
+
+#[test]
 fn rare_calls_work() {
     run("corners");
 }

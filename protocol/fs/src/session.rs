@@ -31,6 +31,7 @@ mod fence;
 mod file_tokens;
 mod invalidations;
 mod kills;
+mod kin;
 mod lineages;
 mod lock_users;
 mod move_turns;
@@ -108,6 +109,7 @@ struct State {
 
     /// Includes every file that has a lock which is lost or in doubt.
     unsure_files: RefCell<BTreeSet<Ino>>,
+    kin: kin::Kin,
     lineages: lineages::Lineages,
     locks_changed: Signal,
     displaced: RefCell<displaced::Displaced>,
@@ -124,6 +126,7 @@ impl Session {
         let state = Rc::new(State {
             view: view.clone(),
             files: files.clone(),
+            kin: kin::Kin::new(view.host(), &kernel),
             lineages: lineages::Lineages::new(view.host(), &kernel, files),
             kernel,
             router: Router::new(view),

@@ -1,5 +1,5 @@
-"""No fault. Two machines append to one log, and save each line. One uses O_APPEND. The other uses RWF_APPEND, and before
-each line writes to a file that it has locked, whose save the append waits for. Exits 1 if a line is missing."""
+"""No fault. Two machines append to one log, and save each line. One uses O_APPEND. The other uses RWF_APPEND, and
+before each line writes to a file that it has locked, whose save the append waits for. Exits 1 if a line is missing."""
 
 import fcntl
 import itertools

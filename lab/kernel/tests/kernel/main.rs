@@ -10,6 +10,7 @@ mod guesses;
 mod handles;
 mod held_back;
 mod holes;
+mod journals;
 mod loads;
 mod long_waits;
 mod movers;

@@ -1,13 +1,16 @@
 //! What a request does not say about the thread that made it, and the machine's settings that bear on its rights.
 
-use std::fs;
 use std::ops::Range;
 use std::sync::{Mutex, PoisonError};
 use std::time::Duration;
+use std::{fs, io};
 
 use larkfs_host::Host;
 use larkfs_vfs::{Caller, Capability, MappedIds, Origin, Protections, SystemCall};
+use rustix::io::Errno;
 use rustix::thread::CapabilitySet;
+
+use super::Looks;
 
 const CAPABILITIES: [(CapabilitySet, Capability); 5] = [
     (CapabilitySet::CHOWN, Capability::Chown),
@@ -82,8 +85,11 @@ struct Credentials {
 impl Credentials {
     /// `None` if the node cannot see the thread, as from inside a container. Also `None` if the kernel is acting under
     /// another identity than the thread's own, as overlayfs does.
-    fn of(origin: Origin) -> Option<Credentials> {
-        let status = read(origin.thread, "status")?;
+    fn of(origin: Origin) -> Result<Option<Credentials>, LookFailed> {
+        Ok(try_read(origin.thread, "status")?.and_then(|status| Credentials::parse(origin, &status)))
+    }
+
+    fn parse(origin: Origin, status: &str) -> Option<Credentials> {
         let field = |name| status.lines().find_map(|line| line.strip_prefix(name));
         let mask = |name| u64::from_str_radix(field(name)?.trim(), 16).ok();
         // The last of the four ids is the one that file systems go by.
@@ -113,12 +119,12 @@ pub fn identify(origin: Origin) -> Caller {
     };
     let plain = Caller { uid: origin.uid, ..Caller::default() };
     let mut caller = match Credentials::of(origin) {
-        None if origin.uid == 0 => Caller { capabilities: list(CapabilitySet::all()), ..plain },
-        None => Caller { is_hidden: true, ..plain },
-        Some(Credentials { groups, permitted, namespace, is_ring_worker: true, .. }) => {
+        Ok(None) if origin.uid == 0 => Caller { capabilities: list(CapabilitySet::all()), ..plain },
+        Ok(None) | Err(LookFailed) => Caller { is_hidden: true, ..plain },
+        Ok(Some(Credentials { groups, permitted, namespace, is_ring_worker: true, .. })) => {
             Caller { groups, is_hidden: true, permitted: list(permitted), namespace, ..plain }
         }
-        Some(Credentials { groups, effective, namespace, .. }) => {
+        Ok(Some(Credentials { groups, effective, namespace, .. })) => {
             Caller { groups, capabilities: list(effective), namespace, ..plain }
         }
     };
@@ -132,7 +138,7 @@ pub fn process_of(thread: u32) -> Option<u32> {
 }
 
 /// The fields of a thread's `stat` that follow its name, which may have any characters. The first is its state.
-pub fn stat_fields(thread: u32) -> Option<Vec<String>> {
+fn stat_fields(thread: u32) -> Option<Vec<String>> {
     Some(read(thread, "stat")?.rsplit_once(')')?.1.split_whitespace().map(str::to_owned).collect())
 }
 
@@ -161,14 +167,14 @@ pub fn awaits_lock(thread: u32) -> bool {
 
 /// Whether the caller has the capability over every file.
 pub fn is_capable(origin: Origin, capability: CapabilitySet) -> bool {
-    Credentials::of(origin)
-        .map_or(origin.uid == 0, |it| it.effective.contains(capability) && it.namespace.is_none())
+    let has_it = |it: Credentials| it.effective.contains(capability) && it.namespace.is_none();
+    Credentials::of(origin).is_ok_and(|it| it.map_or(origin.uid == 0, has_it))
 }
 
 /// The number and the arguments of the call that a thread is in.
-async fn call_of(host: &Host, thread: u32) -> Result<(libc::c_long, [u64; 6]), SystemCall> {
+async fn call_of(host: &Host, looks: &Looks, thread: u32) -> Result<(libc::c_long, [u64; 6]), SystemCall> {
     loop {
-        let call = read(thread, "syscall").ok_or(SystemCall::UNSEEN)?;
+        let call = looks.call_of(thread).await.ok_or(SystemCall::UNSEEN)?;
         // A worker of io_uring has no program counter, and shows whichever call its process was in when it was made.
         if call.ends_with(" 0x0\n") {
             return Err(SystemCall::Unknown { is_asynchronous: true });
@@ -189,8 +195,8 @@ fn is_ambiguous(number: libc::c_long, words: &[&str]) -> bool {
     !READS_OF_32_BITS.contains(&number) && words.iter().rev().take(2).all(|it| it.len() <= "0xffffffff".len())
 }
 
-pub async fn system_call(host: Host, thread: u32) -> SystemCall {
-    let (number, arguments) = match call_of(&host, thread).await {
+pub async fn system_call(host: Host, looks: Looks, thread: u32) -> SystemCall {
+    let (number, arguments) = match call_of(&host, &looks, thread).await {
         Ok(call) => call,
         Err(unknown) => return unknown,
     };
@@ -261,7 +267,24 @@ pub fn this_thread() -> u32 {
 }
 
 pub fn read(thread: u32, file: &str) -> Option<String> {
-    Some(String::from_utf8_lossy(&fs::read(format!("/proc/{thread}/{file}")).ok()?).into_owned())
+    try_read(thread, file).ok()?
+}
+
+/// The machine lacks the memory or the descriptors for a look, which thus says nothing.
+#[derive(Debug)]
+pub struct LookFailed;
+
+/// `None` if the thread has ended, or may not be looked at.
+pub fn try_read(thread: u32, file: &str) -> Result<Option<String>, LookFailed> {
+    let bytes = unless_failed(fs::read(format!("/proc/{thread}/{file}")))?;
+    Ok(bytes.map(|it| String::from_utf8_lossy(&it).into_owned()))
+}
+
+pub fn unless_failed<T>(found: io::Result<T>) -> Result<Option<T>, LookFailed> {
+    match found.as_ref().err().and_then(Errno::from_io_error) {
+        Some(Errno::MFILE | Errno::NFILE | Errno::NOMEM) => Err(LookFailed),
+        _ => Ok(found.ok()),
+    }
 }
 
 fn numbers(text: &str) -> impl Iterator<Item = u32> {

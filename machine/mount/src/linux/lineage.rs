@@ -1,6 +1,6 @@
 //! Finding a thread's ancestors, and which handles and mappings they have. Only an errand may do so.
 
-use std::collections::BTreeSet;
+use std::collections::{BTreeMap, BTreeSet};
 use std::os::fd::{AsFd, AsRawFd, OwnedFd};
 use std::{fs, io, mem};
 
@@ -10,51 +10,60 @@ use rustix::fs::{AtFlags, CWD, StatxFlags, statx};
 use rustix::io::Errno;
 use rustix::process::{Pid, PidfdFlags, PidfdGetfdFlags, pidfd_getfd, pidfd_open};
 
-use super::callers::{process_of, read, stat_fields};
+use super::callers::{LookFailed, read, try_read, unless_failed};
 
-const PF_EXITING: u32 = 0x4;
 const ANCESTORS_MAX: usize = 4096;
 
+/// Is given each copy of a descriptor that has been taken.
+type Close<'a> = &'a dyn Fn(OwnedFd);
+
 struct Process {
+    id: u32,
     parent: u32,
     session: u32,
-    /// Its descriptors have left its table, and are being closed.
+    /// It has given up its memory. Its descriptors leave its table next, and are then closed.
     is_exiting: bool,
 }
 
 impl Process {
-    fn of(thread: u32) -> Option<Process> {
-        let fields = stat_fields(thread)?;
-        let field = |index: usize| fields.get(index)?.parse::<u32>().ok();
-        Some(Process { parent: field(1)?, session: field(3)?, is_exiting: field(6)? & PF_EXITING != 0 })
+    /// From its `status`, since its `stat` [may have to wait](super::looks).
+    fn of(thread: u32) -> Result<Option<Process>, LookFailed> {
+        Ok(try_read(thread, "status")?.and_then(|status| {
+            let field = |name| status.lines().find_map(|line| line.strip_prefix(name));
+            let number = |name| field(name)?.split_whitespace().next()?.parse().ok();
+            let (id, parent, session) = (number("Tgid:")?, number("PPid:")?, number("NSsid:")?);
+            Some(Process { id, parent, session, is_exiting: field("VmSize:").is_none() })
+        }))
     }
 
     /// Its present parent then says nothing of what it has inherited.
-    fn may_be_orphan(&self) -> bool {
-        self.parent <= 1 || Process::of(self.parent).is_none_or(|it| it.session != self.session)
+    fn may_be_orphan(&self) -> Result<bool, LookFailed> {
+        Ok(self.parent <= 1 || Process::of(self.parent)?.is_none_or(|it| it.session != self.session))
     }
 }
 
-/// `close` is given each copy of a descriptor that has been taken.
-pub fn of(mut thread: u32, files: &[Ino], close: impl Fn(OwnedFd)) -> Option<Lineage> {
-    let (device, _) = identity(CWD, ".").ok()?;
-    let sought = BTreeSet::from_iter(files.iter().map(|it| (device, it.number())));
-    let (mut lineage, mut id) = (Lineage { is_whole: true, ..Lineage::default() }, process_of(thread)?);
+/// Without `close` it takes no copy of a descriptor, and so finds no handle, but waits for no `execve`.
+pub fn of(mut thread: u32, files: &[Ino], close: Option<Close>) -> Result<Option<Lineage>, LookFailed> {
+    let Some(((device, _), first)) = identity(CWD, ".").ok().zip(Process::of(thread)?) else {
+        return Ok(None);
+    };
+    let sought = BTreeMap::from_iter(files.iter().map(|&it| ((device, it.number()), it)));
+    let (mut lineage, mut id) = (Lineage { is_whole: true, ..Lineage::default() }, first.id);
     while id != 0 {
-        let found = handles_in(id, thread, &sought, &close);
+        let is_listed = sought.is_empty()
+            || unless_failed(add_handles(&mut lineage, id, thread, &sought, close))?.is_some();
         // Only now, since it may have begun to exit meanwhile.
-        let Some(process) = Process::of(thread).filter(|_| lineage.processes.len() < ANCESTORS_MAX) else {
+        let Some(process) = Process::of(thread)?.filter(|_| lineage.processes.len() < ANCESTORS_MAX) else {
             lineage.is_whole = false;
             break;
         };
         // An ancestor that is closed even to root, as a sandbox's can be, must not make holders of all that it starts.
-        let is_seen = found.is_ok() || !lineage.processes.is_empty();
-        lineage.is_whole &= if process.is_exiting { !process.may_be_orphan() } else { is_seen };
-        lineage.handles.extend(found.unwrap_or_default());
+        let is_seen = is_listed || !lineage.processes.is_empty();
+        lineage.is_whole &= if process.is_exiting { !process.may_be_orphan()? } else { is_seen };
         lineage.processes.push(id);
         (id, thread) = (process.parent, process.parent);
     }
-    Some(lineage)
+    Ok(Some(lineage))
 }
 
 /// A process that may not be looked into has none.
@@ -83,34 +92,38 @@ fn identity(dir: impl AsFd, path: impl rustix::path::Arg) -> rustix::io::Result<
     Ok(((found.stx_dev_major, found.stx_dev_minor), found.stx_ino))
 }
 
-fn handles_in(
+fn add_handles(
+    lineage: &mut Lineage,
     process: u32,
     thread: u32,
-    sought: &BTreeSet<Identity>,
-    close: impl Fn(OwnedFd),
-) -> io::Result<Vec<Handle>> {
-    let (table, mut handles) = (format!("/proc/{thread}/fd"), Vec::new());
+    sought: &BTreeMap<Identity, Ino>,
+    close: Option<Close>,
+) -> io::Result<()> {
     // The links can be listed without the right to follow them.
     if let Err(error) = fs::read_link(format!("/proc/{thread}/root"))
         && error.kind() == io::ErrorKind::PermissionDenied
     {
         return Err(error);
     }
-    let is_sought = |found: rustix::io::Result<Identity>| found.is_ok_and(|it| sought.contains(&it));
-    for entry in fs::read_dir(table)? {
+    let file_of = |found: rustix::io::Result<Identity>| sought.get(&found.ok()?).copied();
+    for entry in fs::read_dir(format!("/proc/{thread}/fd"))? {
         let entry = entry?;
         let number = entry.file_name().to_str().and_then(|it| it.parse().ok());
-        let Some(number) = number.filter(|_| is_sought(identity(CWD, entry.path()))) else { continue };
+        let Some((number, file)) = number.zip(file_of(identity(CWD, entry.path()))) else { continue };
+        let Some(close) = close else {
+            lineage.untold.push(file);
+            continue;
+        };
         let owner =
             pidfd_open(Pid::from_raw(process.cast_signed()).ok_or(Errno::SRCH)?, PidfdFlags::empty())?;
         let copy = pidfd_getfd(owner, number, PidfdGetfdFlags::empty())?;
         // The number may have gone to another file, or the thread may have a table of its own.
-        let is_same = is_sought(identity(&copy, ""));
-        handles.extend(is_same.then(|| handle_of(&copy)).flatten());
+        let is_same = file_of(identity(&copy, "")).is_some();
+        lineage.handles.extend(is_same.then(|| handle_of(&copy)).flatten());
         close(copy);
         is_same.then_some(()).ok_or(Errno::BADF)?;
     }
-    Ok(handles)
+    Ok(())
 }
 
 /// See [`Vfs::test_lock`](larkfs_vfs::Vfs::test_lock). A descriptor with `O_PATH` has none.

@@ -20,6 +20,10 @@ pub(super) enum Line {
     Touches(Vnode),
     /// At programs, which can have any number of descriptors.
     Looks,
+    /// The same without copies of those, after a look that has got stuck.
+    SecondLooks,
+    /// At this thread's system call.
+    Calls(u32),
     /// At their mappings, which waits for their memory's lock.
     Maps,
     /// These end by themselves, or nobody repeats them before they have.

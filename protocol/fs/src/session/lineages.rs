@@ -1,7 +1,8 @@
 //! What has been seen of the programs that may act for a lock.
 //!
 //! A program acts for a lock if it or an ancestor has taken the lock, has opened the descriptor through which it was taken,
-//! or has that descriptor now. If that cannot be told, it acts for all the locks of its user.
+//! or has that descriptor now. If that cannot be told, it acts for all the locks of its user. If the look itself has failed, it
+//! acts for everybody's, until the next look.
 //!
 //! A mapping keeps a lock too, and is inherited. To read a program's mappings can hold it up, so that is done only where the
 //! lock's taker and opener are no longer known to have the descriptor.
@@ -53,6 +54,12 @@ struct Seen {
     kept: BTreeSet<Handle>,
 }
 
+impl Seen {
+    fn has_failed(&self) -> bool {
+        self.lineage.as_ref().is_some_and(|it| it.has_failed)
+    }
+}
+
 impl Lineages {
     pub fn new(host: &Host, kernel: &Rc<dyn Kernel>, files: &OpenFiles) -> Lineages {
         let by_thread = RefCell::default();
@@ -79,6 +86,7 @@ impl Lineages {
             seen.sought.is_superset(&sought)
                 && match look {
                     Look::New => false,
+                    _ if seen.has_failed() => at - seen.at < RECENT,
                     Look::Recent => at - seen.at < RECENT,
                     Look::Any => at - seen.at < KEPT_FOR,
                 }
@@ -98,13 +106,13 @@ impl Lineages {
             let mut all = self.by_thread.borrow_mut();
             let mut seen = Seen { at: self.host.now(), sought: sought.clone(), lineage, kept };
             // Two callers that ask about different files must not undo each other's looks.
-            if let Some(earlier) = all.remove(&thread) {
-                let handles = earlier.lineage.into_iter().flat_map(|it| it.handles);
-                seen.lineage.iter_mut().zip([handles]).for_each(|(it, handles)| {
-                    it.handles.extend(handles.filter(|it| !sought.contains(it)));
-                    it.handles.sort_unstable();
-                    it.handles.dedup();
-                });
+            if let Some(earlier) = all.remove(&thread).filter(|it| !it.has_failed()) {
+                if let Some((new, old)) = seen.lineage.as_mut().zip(earlier.lineage) {
+                    new.handles.extend(old.handles.into_iter().filter(|it| !sought.contains(it)));
+                    new.handles.sort_unstable();
+                    new.handles.dedup();
+                    new.untold.extend(old.untold.into_iter().filter(|it| !files.contains(it)));
+                }
                 seen.kept.extend(earlier.kept.difference(&sought));
                 seen.sought.extend(earlier.sought.into_iter().filter(|&it| self.files.opened(it).is_ok()));
             }
@@ -149,7 +157,9 @@ impl Lineages {
         // An `flock` can outlast its taker, whose number may then go to a stranger.
         let may_be_kin = holding.user.counts_as(user)
             || holding.locks.iter().any(|it| it.owner.family == LockFamily::Fcntl);
-        if own.handles.contains(&holding.handle)
+        if own.has_failed
+            || own.handles.contains(&holding.handle)
+            || own.untold.contains(&file.ino)
             || holding.user.counts_as(user) && all[&user.thread].kept.contains(&holding.handle)
             || may_be_kin && lockers().chain(opener).any(|it| own.processes.contains(&it))
         {
@@ -159,10 +169,11 @@ impl Lineages {
         if user.mapped.is_some() || file.has_had_pages.get() {
             let mapped = self.handles_of(user.mapped);
             for locker in lockers().map(of) {
-                let Lineage { processes, handles, .. } = locker?;
+                let Lineage { processes, handles, untold, has_failed, .. } = locker?;
                 let may_have_inherited = own.processes.first().is_some_and(|it| processes.contains(it));
-                if user.mapped.is_some() && may_have_inherited || handles.iter().any(|it| mapped.contains(it))
-                {
+                let may_share =
+                    may_have_inherited || *has_failed || untold.iter().any(|&it| Some(it) == user.mapped);
+                if user.mapped.is_some() && may_share || handles.iter().any(|it| mapped.contains(it)) {
                     return Some(true);
                 }
             }

@@ -37,7 +37,15 @@ impl Desk {
         let desk = Desk { lock_file: ws[0].save(ROOT, "lock", "old".into()), world, ws };
         let locked = desk.lock(HOLDER, desk.lock_file);
         let lineage = |processes: &[u32], handles: &[Handle], is_whole| {
-            (processes[0], Lineage { processes: processes.into(), handles: handles.into(), is_whole })
+            (
+                processes[0],
+                Lineage {
+                    processes: processes.into(),
+                    handles: handles.into(),
+                    is_whole,
+                    ..Lineage::default()
+                },
+            )
         };
         desk.ws[4].kernel.lineages.borrow_mut().extend([
             lineage(&[SHELL], &[], true),
@@ -168,6 +176,27 @@ fn only_they_are_kept_from_seeing_what_has_changed_since_and_nothing_else() {
     }
 }
 
+/// N625. Nothing is known of such a program, not even whether its user may hold the lock.
+#[test]
+fn no_change_is_made_on_a_look_that_has_failed_and_the_next_look_counts() {
+    let desk = Desk::new(7);
+    desk.lose_lock(|| ());
+    let make = |lineage: Lineage, name: &'static str| {
+        desk.ws[4].kernel.lineages.borrow_mut().insert(OTHER_JOB, lineage);
+        desk.ws[4].run(async move |fs| {
+            fs.as_user(ARTIST + 1)
+                .in_thread(OTHER_JOB)
+                .make(ROOT, name.as_bytes(), new(Kind::Directory))
+                .await
+                .map(drop)
+        })
+    };
+    let stranger = Lineage { processes: vec![OTHER_JOB], is_whole: true, ..Lineage::default() };
+    assert_eq!(make(Lineage { has_failed: true, ..Lineage::default() }, "failed"), LOST);
+    assert_eq!(make(Lineage { untold: vec![desk.lock_file], ..stranger.clone() }, "untold"), LOST);
+    assert_eq!(make(stranger, "seen"), Ok(()));
+}
+
 /// N330. While the taker has the descriptor, another job's mapping of the locked file is that job's own.
 #[test]
 fn a_mapping_makes_a_holder_only_once_the_taker_has_let_go_of_the_descriptor() {
@@ -179,7 +208,7 @@ fn a_mapping_makes_a_holder_only_once_the_taker_has_let_go_of_the_descriptor() {
             kernel
                 .lineages
                 .borrow_mut()
-                .insert(thread, Lineage { processes, handles: Vec::new(), is_whole: true });
+                .insert(thread, Lineage { processes, is_whole: true, ..Lineage::default() });
         }
         kernel.lineages.borrow_mut().retain(|&thread, _| thread != HOLDER || !has_ended);
         kernel.maps.borrow_mut().extend([(HEIR, Some(desk.lock_file)), (STUCK, None)]);

@@ -3,7 +3,9 @@
 use std::time::Duration;
 
 use larkfs_base::{Ino, MIB};
-use larkfs_fs::{Access, Client, Error, Handle, Lock, LockFamily, LockOwner, Place, Result, SetAttr};
+use larkfs_fs::{
+    Access, Client, Error, Handle, Lineage, Lock, LockFamily, LockOwner, Place, Result, SetAttr,
+};
 use larkfs_world::World;
 
 use crate::cluster::{Shorthand, Workstation, cluster, noise};
@@ -65,6 +67,70 @@ fn a_database_is_saved_only_after_its_journal() {
         world.run_for(Duration::from_millis(20));
     }
     assert_eq!(ws[1].read_all(ws[1].open(journal_ino, Access::Read)).len(), MIB);
+}
+
+const WRITER: u32 = 10;
+const ITS_THREAD: u32 = 11;
+const ITS_CHILD: u32 = 12;
+const ENDED: u32 = 13;
+const OTHER_JOB: u32 = 20;
+
+/// `WRITER` has locked the database. The journal, which another thread has opened, can be mapped.
+fn transaction_with(thread: u32) -> (World, Vec<Workstation>, [Ino; 2], [Handle; 2]) {
+    let (world, ws) = cluster(1, 5);
+    let lineages = [vec![WRITER], vec![WRITER], vec![ITS_CHILD, WRITER], vec![OTHER_JOB]]
+        .map(|own| Lineage { processes: [own, vec![1]].concat(), is_whole: true, ..Lineage::default() });
+    ws[4]
+        .kernel
+        .lineages
+        .borrow_mut()
+        .extend([WRITER, ITS_THREAD, ITS_CHILD, OTHER_JOB].into_iter().zip(lineages));
+    let files = ["database", "journal"].map(|name| ws[0].save(Ino::ROOT, name, vec![0; MIB].into()));
+    let open = |ino, thread, access| {
+        ws[4].run(async move |fs| fs.as_user(USER).in_thread(thread).open(ino, access).await).unwrap()
+    };
+    let handles = [open(files[0], WRITER, Access::Write), open(files[1], thread, Access::ReadWrite)];
+    ws[4].run(async move |fs| fs.as_user(USER).lock(handles[0], WHOLE, false).await).unwrap();
+    (world, ws, files, handles)
+}
+
+/// N701. The journal is slow to save, and the node is cut off as soon as the database has been read elsewhere.
+#[test]
+fn a_locked_file_follows_what_its_writers_kin_have_written_or_stored_and_no_other_jobs_files() {
+    for thread in [WRITER, ITS_THREAD, ITS_CHILD, ENDED, OTHER_JOB] {
+        for is_mapped in [false, true] {
+            let (world, ws, [database_ino, journal_ino], [database, journal]) = transaction_with(thread);
+            ws[4].fill(journal_ino, journal).unwrap();
+            ws[4].run(async move |fs| {
+                fs.put(database, Place::At(0), "new".into()).await.unwrap();
+                match is_mapped {
+                    true => fs.write_stores(journal_ino, 0, None, noise(0, MIB)).await.unwrap(),
+                    false => fs.put(journal, Place::At(3), noise(0, MIB)).await.unwrap(),
+                }
+                fs.put(database, Place::At(3), "est".into()).await.unwrap();
+            });
+            ws[4].computer.set_link_rate(Some(8_000_000));
+            while !ws[1].contents(database_ino).starts_with(b"newest") {
+                world.run_for(Duration::from_millis(20));
+            }
+            world.isolate(&ws[4].computer);
+            let is_saved = ws[1].contents(journal_ino).ends_with(&noise(0, MIB));
+            assert_eq!(is_saved, thread != OTHER_JOB, "thread {thread}, is_mapped {is_mapped}");
+        }
+    }
+}
+
+#[test]
+fn only_its_writers_kin_have_it_saved_before_they_go_back_in_another_file() {
+    for thread in [WRITER, ITS_THREAD, ITS_CHILD, ENDED, OTHER_JOB] {
+        let (world, ws, [ino, _], [database, journal]) = transaction_with(thread);
+        ws[4].run(async move |fs| {
+            fs.put(database, Place::At(0), "new".into()).await.unwrap();
+            fs.put_now(journal, Place::At(0), "end".into()).await.unwrap();
+        });
+        world.isolate(&ws[4].computer);
+        assert_eq!(ws[1].contents(ino).starts_with(b"new"), thread != OTHER_JOB, "thread {thread}");
+    }
 }
 
 /// As SQLite does with `journal_mode=PERSIST`.

@@ -43,13 +43,14 @@ impl Vfs {
         let Some(end) = pages.writing.contest.until.get().filter(|&it| it > self.host.now()) else { return };
         let vnode = pages.vnode();
         let is_ready = async {
+            // The token can go and come back while a size is being set.
+            let mut settled = None;
             while self.acquire(pages, handle, WriteMode::Write).await.is_ok()
-                && self.client.size(vnode.ino()) > Some(*self.kernel_sizes(vnode).start())
+                && let size = self.client.size(vnode.ino())
+                && size > settled.max(Some(*self.kernel_sizes(vnode).start()))
             {
                 self.settle_unasked(vnode).await;
-                if self.client.holds_write(handle, WriteMode::Write) {
-                    break;
-                }
+                settled = size;
             }
         };
         let _or_the_contest_is_over = self.host.until(end, Box::pin(is_ready)).await;

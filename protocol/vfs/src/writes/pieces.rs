@@ -193,6 +193,6 @@ impl Vfs {
     }
 
     async fn has_call_ended(&self, pages: &FilePages, piece: FirstPiece) -> bool {
-        piece.shows_in_size && self.kernel.peek(pages.vnode()).await.is_none_or(|it| it.size >= piece.end)
+        piece.shows_in_size && self.kernel.peek(pages.vnode()).await.is_some_and(|it| it.size >= piece.end)
     }
 }
