@@ -72,20 +72,24 @@ impl Repair {
         if matches!(need, Need::Rebuild | Need::Copy) {
             self.take_turn_with_users(fragment).await;
         }
-        let blocks = match self.gather(want).await {
-            Ok(blocks) => blocks,
-            Err(error) => {
-                // Any other want counts as missing already.
-                if need == Need::Copy {
-                    match self.0.absences.stage_of(fragment.segment).await {
-                        Stage::Garbage => return true,
-                        Stage::Uncommitted => return false,
-                        Stage::Live => {}
-                    }
+        let mut was_live = false;
+        let blocks = loop {
+            let error = match self.gather(want).await {
+                Ok(blocks) => break blocks,
+                Err(error) => error,
+            };
+            // Any other want counts as missing already.
+            if need == Need::Copy {
+                match self.0.absences.stage_of(fragment.segment).await {
+                    Stage::Garbage => return true,
+                    Stage::Uncommitted => return false,
+                    // Its writer may still have been sending it.
+                    Stage::Live if !std::mem::replace(&mut was_live, true) => continue,
+                    Stage::Live => {}
                 }
-                self.report_unrestorable(fragment.segment);
-                return error == FetchError::TooLittle;
             }
+            self.report_unrestorable(fragment.segment);
+            return error == FetchError::TooLittle;
         };
         let is_restored = store.restore(blocks).await.is_ok();
         if is_restored {

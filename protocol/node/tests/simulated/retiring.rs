@@ -191,6 +191,12 @@ fn drain_and_take_back(seed: u64) {
     studio.computers.iter().for_each(|it| it.set_link_rate(Some(20_000_000)));
     for round in 0..6 {
         (0..200).for_each(|number| studio.save(number % 8, &format!("frame {round}.{number}"), 20 * KIB));
+        // On links that the cleaner fills, a save may leave a fragment late. That one is truly missing, and no drain is to blame.
+        studio.run_for(seconds(2.0));
+        assert!(
+            studio.run_until(seconds(5.0), || !is_any_missing(&studio)),
+            "seed {seed}, before round {round}"
+        );
         for draining in [true, false] {
             petition(&studio, 0, Petition::Drain { node, draining }).unwrap();
             let span = seconds(1.0 + round as f64);
