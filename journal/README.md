@@ -87,7 +87,7 @@ Read these first. The rest of this page indexes the other entries.
 ## Full disks
 - [waiting-for-room.md](waiting-for-room.md): A save waits for room by what the nodes report, and not by timers.
 - [accepted-bytes.md](accepted-bytes.md): A node buffers only its share of what is free, and those bytes may use a part of the reserve that no other save can.
-- [history-reserve.md](history-reserve.md): Unpinned history keeps 5% of the disks, whoever fills them, and a deletion on full disks still makes room.
+- [history-reserve.md](history-reserve.md): 5% of the disks are set aside for unpinned history, and the shards say which snapshots hold what before any is dropped.
 - [limits-of-room.md](limits-of-room.md): Why five failures on full disks cannot be cured, and what a second reading of those arguments found.
 - [cleaner.md](cleaner.md): The cleaner copied too much because of its pace and not its choice of victims. It now works harder smoothly as room runs out.
 - [room.md](room.md): The last of a disk's room is only lent, so that garbage can always be collected and repair can finish.

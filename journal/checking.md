@@ -1855,6 +1855,11 @@ It now panics only for an errand that was killed with its node, which is what th
 |---|---|---|
 | `claims_no_room_for_stores` in `lab/check` | In the drill that fills its disks, stores found no room when another machine needed their file, and were dropped once that had saved it. That is N441. A mapping can say `ENOSPC` only as `SIGBUS`, which the checker blamed. That, or `ENOSPC` from a read of the same descriptor, now counts as a refusal: only if that very mapping had unsaved stores, another node had some too, and the cluster was over 90% full. | **Looser,** and accepted only as the excuse of an open bug. The drill was right: the manual promises to keep such stores while the file is open, and these were to other bytes than the save's. The excuse is narrow, and nothing that was confirmed is lost. |
 
+## Tests that changed with the history's reserve
+`filling_the_disks_cuts_the_history_down_to_its_reserve_and_no_further` made each file half a percent of `df`'s size, which now leaves the reserve out. It makes them half a percent of that size with the reserve, which is as many bytes as before. Its bounds are the same.
+The simulator's measure of how full a cluster is, which excuses `ENOSPC`, now leaves the empty part of the reserve out of the room, as `df` does.
+`nor_while_a_healthy_one_is_drained_and_taken_back` now waits 2 s after each round's saves, and up to 5 s more for their late fragments, before it drains and watches. It had failed in one seed of seven on such a fragment ([N770](bugs/N770-N771-two-tests-passed-by-luck.md)). Verdict on all three: to be checked.
+
 ## Links beside edits
 | Test | Change | Verdict |
 |---|---|---|

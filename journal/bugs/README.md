@@ -211,6 +211,10 @@ The *first audit of the code* is the [hostile reading of `d214d2e`](../open-bugs
 - [K26](K26-df-shows-an-empty-cluster.md): `df` showed an empty cluster after a cold start.
 - [K27](K27-history-outlives-a-users-rights.md): History outlives a user's rights.
 - [K28](K28-a-runaway-job-erases-history.md): A runaway job erases history.
+- [N610 to N612, N614, N615, N650, N651 and J7](N610-N611-N612-N614-N615-N650-N651-J7-full-disks-erase-the-history.md): Full disks erased history that was within its reserve.
+- [N649](N649-small-files-keep-a-cluster-full.md): A cluster stayed full after its small files were deleted.
+- [N613 and N654](N613-N654-xfs-exceeds-the-capacity.md): A node on XFS exceeded its capacity.
+- [N770 and N771](N770-N771-two-tests-passed-by-luck.md): A copy counted a segment as missing that was still being written, and a steady writer overfilled the disks.
 - [K29](K29-old-rights-during-a-chmod.md): Old rights during a chmod.
 - [K30](K30-restored-directory-has-lost-its-quota.md): A restored directory has lost its quota.
 - [K31](K31-a-thread-keeps-a-lent-priority.md): A thread keeps a lent priority.

@@ -32,7 +32,7 @@ pub(crate) fn fill_percent(studio: &Studio) -> u64 {
     }
     // The simulator's disks are so small that the three copies of one save can need a tenth of them all.
     let wanted_bytes = 3 * studio.scenario.plan.file_bytes_max;
-    (all.used_bytes.saturating_sub(garbage_bytes) + wanted_bytes) * 100 / all.usable_bytes.max(1)
+    (all.used_bytes.saturating_sub(garbage_bytes) + wanted_bytes) * 100 / all.open_bytes().max(1)
 }
 
 #[cfg(test)]

@@ -94,7 +94,7 @@ impl Cleaner {
 
     /// The cheapest first.
     fn allowances(&self, has_shortage_lasted: bool) -> Vec<Allowance> {
-        let (view, disks) = (&self.0.view, self.0.view.cluster_space());
+        let (view, disks) = (&self.0.view, self.0.view.cluster_space().with_nothing_withheld());
         let mut all = vec![(0, false), (room_for_users(view, disks, 1.0), false)];
         if has_shortage_lasted && disks.margin_bytes > 0 {
             let spare_bytes = room_for_upkeep(disks.with_free_margin()).saturating_sub(disks.owed_bytes);

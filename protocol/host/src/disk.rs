@@ -67,11 +67,14 @@ pub struct MetadataRoom {
     pub in_capacity_bytes: u64,
     /// Before its disk, which other programs may be filling too, would be nearly full.
     pub on_disk_bytes: u64,
+    /// What a copy that will make it smaller may take beyond `in_capacity_bytes`. Only its own node needs to know.
+    #[serde(skip)]
+    pub lendable_bytes: u64,
 }
 
 impl Default for MetadataRoom {
     fn default() -> MetadataRoom {
-        MetadataRoom { in_capacity_bytes: u64::MAX, on_disk_bytes: u64::MAX }
+        MetadataRoom { in_capacity_bytes: u64::MAX, on_disk_bytes: u64::MAX, lendable_bytes: 0 }
     }
 }
 

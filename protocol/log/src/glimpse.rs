@@ -17,7 +17,7 @@ pub(crate) struct Glimpse(Cell<Option<Sums>>);
 struct Sums {
     heard_at: Instant,
     used_bytes: f64,
-    usable_bytes: f64,
+    open_bytes: f64,
     room_bytes: f64,
 }
 
@@ -28,19 +28,19 @@ impl Glimpse {
         self.0.set(Some(Sums {
             heard_at: now,
             used_bytes: earlier.used_bytes * FADING + space.used_bytes as f64,
-            usable_bytes: earlier.usable_bytes * FADING + space.usable_bytes as f64,
+            open_bytes: earlier.open_bytes * FADING + space.open_bytes() as f64,
             room_bytes: earlier.room_bytes * FADING + room_bytes as f64,
         }));
     }
 
     /// The share of the users' room that is taken, garbage included. `None` once the council's sum is as new.
     pub fn fill(&self, now: Instant) -> Option<f64> {
-        self.sums(now).map(|it| it.used_bytes / it.usable_bytes.max(1.0))
+        self.sums(now).map(|it| it.used_bytes / it.open_bytes.max(1.0))
     }
 
     /// What the stores would still take, with their reserves, as a share of the users' room. Likewise.
     pub fn room(&self, now: Instant) -> Option<f64> {
-        self.sums(now).map(|it| it.room_bytes / it.usable_bytes.max(1.0))
+        self.sums(now).map(|it| it.room_bytes / it.open_bytes.max(1.0))
     }
 
     fn sums(&self, now: Instant) -> Option<Sums> {

@@ -114,5 +114,5 @@ impl Peer {
 }
 
 pub fn fill(space: Space) -> f64 {
-    space.used_bytes as f64 / space.capacity_bytes.max(1) as f64
+    space.used_bytes as f64 / space.capacity_bytes.saturating_sub(space.withheld_bytes).max(1) as f64
 }

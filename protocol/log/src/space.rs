@@ -11,7 +11,7 @@
 use std::cell::Cell;
 use std::time::Duration;
 
-use larkfs_base::{Instant, SEGMENT_BYTES_MAX, lease_times};
+use larkfs_base::{Instant, Level, SEGMENT_BYTES_MAX, lease_times};
 use larkfs_map::{Slot, Standing};
 use larkfs_store::room_for_users;
 
@@ -20,6 +20,8 @@ use crate::{Claim, Log, SaveError, disk_bytes_for, full_width};
 
 /// How often a save that waits for room looks again, at least.
 pub(crate) const ROOM_POLL: Duration = Duration::from_millis(100);
+/// A save that has not looked again by then has found room, or given up.
+const WAITING_MEMORY: Duration = Duration::from_millis(500);
 const PATIENCE_FOR_WIDTH: Duration = Duration::from_millis(400);
 /// A stripe of any width is better than a failure, but mirrors take three times the room of their data.
 const PATIENCE_FOR_PARITY: Duration = Duration::from_millis(1500);
@@ -49,7 +51,7 @@ const URGENCY_MAX: f64 = 0.9;
 /// After this long with no save to test it, the cluster is no longer taken to be full.
 const VERDICT_LIFETIME: Duration = Duration::from_secs(1);
 
-/// In bytes of large files, after parity and reserve, with garbage counted as free. It is a little old.
+/// In bytes of large files, after parity and both the stores' and the history's reserve, with garbage counted as free. It is a little old.
 #[derive(Debug, Clone, Copy, PartialEq, Eq)]
 pub struct UserSpace {
     pub total_bytes: u64,
@@ -128,11 +130,13 @@ impl Log {
     fn space_with(&self, free_disk_bytes: u64) -> UserSpace {
         let (map, heard) = (self.0.view.map(), self.0.view.cluster_space());
         let configured_bytes = self.0.view.totals().configured_bytes;
-        let [total, free] = match heard.configured_bytes {
+        let [all, free] = match heard.configured_bytes {
             0 => [configured_bytes; 2],
-            part => [heard.fillable_bytes(), free_disk_bytes]
+            part => [heard.unstranded_bytes(), free_disk_bytes]
                 .map(|bytes| bytes as f64 * (configured_bytes / part as f64).max(1.0)),
         };
+        let total = all * (1.0 - self.0.view.set_aside_share());
+        let free = free.min(total);
         let data_share =
             SEGMENT_BYTES_MAX as f64 / disk_bytes_for(SEGMENT_BYTES_MAX, full_width(&map)) as f64;
         UserSpace { total_bytes: (total * data_share) as u64, free_bytes: (free * data_share) as u64 }
@@ -157,7 +161,7 @@ impl Log {
     /// Whether this node may have so many unsaved bytes that `write` has accepted. Every other node may have as many.
     pub fn expects_room_for(&self, bytes: usize) -> bool {
         let UserSpace { total_bytes, free_bytes } =
-            self.space_with(self.free_disk_bytes().min(self.glimpsed_free_bytes()));
+            self.space_with(self.free_disk_bytes().min(self.glimpsed_free_bytes(0)));
         let margin_bytes = (total_bytes / 100 * MARGIN_PERCENT).min(MARGIN_BYTES_MAX);
         let writers = self.0.view.totals().lease_holders.max(1);
         let wanted_bytes = bytes as u64 * writers as u64 * SHARE_DIVISOR;
@@ -171,18 +175,18 @@ impl Log {
     /// and the slack of narrow stripes cannot be won while a store is down.
     fn empty_disk_bytes(&self) -> u64 {
         let (view, disks) = (&self.0.view, self.0.view.cluster_space());
-        let glimpsed = self.0.glimpse.room(view.host().now()).map(|share| share * disks.usable_bytes as f64);
+        let glimpsed = self.0.glimpse.room(view.host().now()).map(|share| share * disks.open_bytes() as f64);
         let room_bytes =
             room_for_users(view, disks, 1.0).min(glimpsed.map_or(u64::MAX, |bytes| bytes as u64));
         room_bytes.saturating_sub(disks.stranded_bytes)
     }
 
-    /// The most that can be free if all disks are like those that have just answered this node.
-    fn glimpsed_free_bytes(&self) -> u64 {
+    /// The most that can be free if all disks are like those that have just answered this node, and `spare_bytes` come free.
+    fn glimpsed_free_bytes(&self, spare_bytes: u64) -> u64 {
         let (view, disks) = (&self.0.view, self.0.view.cluster_space());
         let Some(fill) = self.0.glimpse.fill(view.host().now()) else { return u64::MAX };
         let coming_bytes = view.cluster_reclaimable_bytes().saturating_add(disks.leaving_bytes);
-        ((1.0 - fill) * disks.fillable_bytes() as f64 + coming_bytes as f64) as u64
+        ((1.0 - fill) * disks.fillable_bytes() as f64 + coming_bytes as f64 + spare_bytes as f64) as u64
     }
 
     /// Whether live data leaves so little room on the nodes that are up that they should not take over the share
@@ -251,6 +255,9 @@ impl Log {
         wait.seniority = (wait.seniority + (now - wait.last)).max(of_file.get(now));
         of_file.earned.set((wait.seniority, now));
         host.meters().add("log_waits_for_space", 1);
+        if self.0.view.surplus_history_bytes() >= bytes as u64 {
+            self.ask_history_to_make_way();
+        }
         let waited = now - wait.in_touch_since;
         // Room that the cleaner has just won is in nobody's report until the next renewal.
         let are_reports_current = waited >= DELETE_NEWS_TIME
@@ -270,13 +277,23 @@ impl Log {
         wait.last = now;
         let disks = self.0.view.cluster_space();
         let is_last_chance = !is_room_coming && waited >= PATIENCE_FOR_PARITY;
-        let may_narrow = wait.is_long() && self.has_room_within(disks.usable_bytes)
+        let may_narrow = wait.is_long() && self.has_room_within(disks.open_bytes())
             || is_last_chance && (is_accepted || self.have_unequal_disks_room());
         // Unequal disks are filled by nothing but narrow stripes.
         let may_mirror = may_narrow && (disks.stranded_bytes > 0 || now - wait.began >= PATIENCE_FOR_PARITY);
         let may_borrow = self.does_live_data_fit(bytes) || self.has_room_been_made_for(bytes);
         let is_owed_room = is_accepted && (waited >= PATIENCE_FOR_PARITY || !self.expects_room_for(0));
         Ok(Wait { may_borrow, is_owed_room, may_narrow, may_mirror, ..wait })
+    }
+
+    /// The council drops no more than the history's surplus, unless a save waits.
+    fn ask_history_to_make_way(&self) {
+        let view = self.0.view.clone();
+        view.update_report(|report| report.is_save_waiting = view.map().allows(Level(9)));
+        self.0.end_of_waiting.set(Some(self.0.view.host().spawn_scoped(async move {
+            view.host().sleep(WAITING_MEMORY).await;
+            view.update_report(|report| report.is_save_waiting = false);
+        })));
     }
 
     /// Whether this node's figures are old, or the room that they show may be on nodes that only it cannot reach.
@@ -298,9 +315,14 @@ impl Log {
             disks.capacity_bytes.saturating_sub(disks.stranded_bytes) / 1000 * ROOM_WORTH_A_WAIT_PERMILLE;
         let is_unsettled =
             |slot: &Slot| slot.previous.is_some() || !slot.is_vacant() && !map.is_up(slot.node);
+        // A deleted file has moved into the history, and the stores have yet to hear of that.
+        let released_bytes = disks
+            .withheld_bytes
+            .saturating_sub((disks.usable_bytes as f64 * view.withheld_share()).ceil() as u64);
         // What a restore holds comes free when that ends.
         self.may_garbage_be_hidden()
             || view.surplus_history_bytes() >= bytes as u64
+            || released_bytes >= bytes as u64
             || !map.catalog.head.held.is_empty()
             || coming_bytes > needed_bytes.saturating_sub(disks.fillable_bytes()).max(least_bytes)
             || self.has_room_within(disks.fillable_bytes())
@@ -323,6 +345,7 @@ impl Log {
         let (view, disks) = (&self.0.view, self.0.view.cluster_space());
         let spare_bytes = disks.freed_bytes.saturating_sub(disk_bytes_for(bytes, full_width(&view.map())));
         view.cluster_live_bytes().saturating_sub(spare_bytes) < disks.fillable_bytes()
+            && self.glimpsed_free_bytes(spare_bytes) > 0
     }
 
     /// Whoever is refused, and deletes something, may save as much again, although the reserve has yet to be paid back.

@@ -10,7 +10,7 @@ use std::time::Duration;
 
 use larkfs_base::{Instant, KIB, Level};
 use larkfs_host::Signal;
-use larkfs_map::Retention;
+use larkfs_map::{Holdings, Retention, ShortShard};
 use larkfs_meta::{Redirect, Refusal};
 
 use crate::{Failure, Manager};
@@ -23,6 +23,8 @@ const HISTORY_WAIT_MAX: Duration = Duration::from_secs(40);
 /// Early enough for the council to know of a shortage by the time that a user does.
 const REPORTED_AFTER: Duration = Duration::from_secs(1);
 const ROOM_POLL: Duration = Duration::from_millis(100);
+/// A change that has not looked again by then has found room, or given up.
+const WAITING_MEMORY: Duration = Duration::from_millis(500);
 /// Measuring the old records takes a fifth of the time at most.
 const WEIGHING_REST_FACTOR: u32 = 4;
 /// A brief shortage is over once there is room for a change of this size.
@@ -38,6 +40,10 @@ pub(crate) struct Shortage {
     began: Signal,
     /// Whether the shard's old records are known to be within their reserve.
     keeps_history: Cell<bool>,
+    /// What that is a share of, while they are being weighed.
+    table_bytes: Cell<Option<u64>>,
+    /// When a change last found no room.
+    waited_at: Cell<Option<Instant>>,
     /// When old records were last deleted.
     pub trimmed_at: Cell<Option<Instant>>,
 }
@@ -50,6 +56,7 @@ impl Manager {
             self.shortage.began.notify();
         }
         let now = self.host().now();
+        self.shortage.waited_at.set(Some(now));
         let is_history_leaving =
             self.shortage.trimmed_at.get().is_some_and(|at| now - at < TRIMMED_ROOM_TIME)
                 || !self.shortage.keeps_history.get() && self.has_unpinned_snapshots();
@@ -84,30 +91,47 @@ impl Manager {
         self.view.map().catalog.snapshots.values().any(|it| it.retention != Retention::Pinned)
     }
 
-    /// Throughout a shortage, reports whether the old records exceed their reserve. That is no more than they have at first,
-    /// so that deleting makes room.
+    pub(crate) fn is_short_of_room(&self) -> bool {
+        self.shortage.table_bytes.get().is_some()
+    }
+
+    fn is_change_waiting(&self) -> bool {
+        self.shortage.waited_at.get().is_some_and(|at| self.host().now() - at < WAITING_MEMORY)
+    }
+
+    /// `None` unless it is short of room.
+    pub(crate) fn as_short_shard(&self, old_records: Holdings) -> Option<ShortShard> {
+        let percent = u64::from(self.view.map().catalog.reserve_percent());
+        let reserve_bytes = self.shortage.table_bytes.get()? / 100 * percent;
+        Some(ShortShard { old_records, reserve_bytes, is_change_waiting: self.is_change_waiting() })
+    }
+
+    /// Throughout a shortage, reports whether the old records that no pinned snapshot has exceed their reserve.
     async fn weigh_old_records(self: Rc<Self>) {
         self.view.map_changed().wait_until(|| self.view.map().allows(Level(8))).await;
-        let report = |was: bool, is: bool| {
+        // Whether it has a surplus, and whether a change waits for that.
+        let report = |was: [bool; 2], is: [bool; 2]| {
             self.view.update_report(|it| {
-                it.history.shards_with_surplus =
-                    it.history.shards_with_surplus - u32::from(was) + u32::from(is)
+                let counts = [&mut it.history.shards_with_surplus, &mut it.history.shards_waiting];
+                for ((count, was), is) in counts.into_iter().zip(was).zip(is) {
+                    *count = *count - u32::from(was) + u32::from(is);
+                }
             })
         };
-        let (mut reported, mut first_bytes) = (scopeguard::guard(false, |was| report(was, false)), None);
-        let mut table_bytes = 0;
+        let mut reported = scopeguard::guard([false; 2], |was| report(was, [false; 2]));
+        scopeguard::defer!(self.shortage.table_bytes.set(None));
         loop {
             // Or the reserve would shrink with each deletion, until the older history was a surplus too.
-            table_bytes = self.table_bytes().max(table_bytes);
-            let percent = u64::from(self.view.map().catalog.reserve_percent());
-            let (began, reserve_bytes) = (self.host().now(), table_bytes / 100 * percent);
-            let bytes = self.measure_old_records(reserve_bytes).await;
-            let kept_bytes = reserve_bytes.min(*first_bytes.get_or_insert(bytes) + ENOUGH_BYTES as u64);
-            let has_surplus = bytes > kept_bytes
-                && self.has_unpinned_snapshots()
+            self.shortage.table_bytes.update(|largest| largest.max(Some(self.table_bytes())));
+            let (began, records) = (self.host().now(), self.weigh().await.records);
+            let exceeds =
+                |it: ShortShard| it.old_records.droppable_bytes(&self.view.map().catalog) > it.reserve_bytes;
+            let has_surplus = self.as_short_shard(records).is_some_and(exceeds)
                 && !larkfs_base::planted("history-keeps-its-metadata");
             self.shortage.keeps_history.set(!has_surplus);
-            report(std::mem::replace(&mut reported, has_surplus), has_surplus);
+            let news =
+                [has_surplus, has_surplus && self.is_change_waiting() && self.view.map().allows(Level(9))];
+            report(std::mem::replace(&mut reported, news), news);
             self.host().sleep(2 * ROOM_POLL + (self.host().now() - began) * WEIGHING_REST_FACTOR).await;
         }
     }
@@ -118,19 +142,6 @@ impl Manager {
         let replicas = map.shards.iter().filter(|it| it.replicas.contains(&self.view.replica())).count();
         let mean_bytes = (space.metadata_bytes + space.capacity_bytes / 100) / replicas.max(1) as u64;
         self.leader.stored_bytes().max(mean_bytes)
-    }
-
-    /// It stops once they exceed `enough_bytes`.
-    async fn measure_old_records(&self, enough_bytes: u64) -> u64 {
-        let (mut bytes, mut from) = (0, None);
-        loop {
-            let (more, next) = self.applied(|state| state.measure_old_records(from.as_ref())).await;
-            (bytes, from) = (bytes + more, next);
-            if from.is_none() || bytes > enough_bytes {
-                return bytes;
-            }
-            self.host().give_way().await;
-        }
     }
 
     async fn has_room_after(&self, pause: Duration, bytes: usize) -> Result<bool, Redirect> {

@@ -6,10 +6,10 @@ use std::rc::Rc;
 use std::time::Duration;
 
 use itertools::Itertools;
-use larkfs_base::{Epoch, Ino, PARITY_FRAGMENTS};
-use larkfs_map::{Catalog, HistorySpace, full_width};
+use larkfs_base::{Epoch, Ino};
+use larkfs_map::{Catalog, HistorySpace, Weights, with_parity};
 use larkfs_meta::Redirect;
-use larkfs_shard::{Past, State};
+use larkfs_shard::{Held, Past, State, Weight};
 
 use crate::Manager;
 
@@ -115,6 +115,34 @@ impl Manager {
         }
     }
 
+    /// Which snapshots hold what the shard keeps for them.
+    pub(crate) async fn weigh(&self) -> Weight {
+        let (catalog, mut all, mut after) = (self.view.map().catalog.clone(), Weight::default(), None);
+        let births = self.applied(|state| state.births(&catalog)).await;
+        loop {
+            let (weight, last) = self.applied(|state| state.weigh(&catalog, &births, after.as_ref())).await;
+            all.stored.absorb(weight.stored);
+            all.records.absorb(weight.records);
+            if last.is_none() {
+                return all;
+            }
+            after = last;
+            self.host().give_way().await;
+        }
+    }
+
+    /// This shard's part of the answer to [`larkfs_map::Weigh`].
+    pub(crate) async fn weights(&self) -> Result<Weights, Redirect> {
+        self.barrier().await?;
+        let is_idle = self.applied(|state| state.held()).await == Held::default() && !self.is_short_of_room();
+        let Weight { stored, records } = if is_idle { Weight::default() } else { self.weigh().await };
+        Ok(Weights {
+            shards: vec![self.shard],
+            stored,
+            short_shards: Vec::from_iter(self.as_short_shard(records)),
+        })
+    }
+
     pub(crate) async fn report_history(self: Rc<Self>) {
         let replace = |old: HistorySpace, new: HistorySpace| {
             self.view.update_report(|report| {
@@ -130,10 +158,8 @@ impl Manager {
         loop {
             let changed = self.segments_changed.notified();
             let held = self.applied(|state| state.held()).await;
-            // What a narrower stripe takes beyond this counts as garbage.
-            let width = full_width(&self.view.map()).max(1) as u64;
-            let [scheduled_bytes, pinned_bytes] = [held.scheduled_bytes, held.pinned_bytes]
-                .map(|it| it * (width + PARITY_FRAGMENTS as u64) / width);
+            let [scheduled_bytes, pinned_bytes] =
+                [held.scheduled_bytes, held.pinned_bytes].map(|it| with_parity(it, &self.view.map()));
             let space = HistorySpace { scheduled_bytes, pinned_bytes, ..HistorySpace::default() };
             replace(std::mem::replace(&mut *reported, space), space);
             changed.await;

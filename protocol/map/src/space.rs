@@ -46,6 +46,9 @@ pub struct Report {
     /// Set once a repair that lacks room has restored nothing for a minute.
     #[serde(with = "Since::<8>")]
     pub is_repair_stuck: bool,
+    /// Set while a save waits for room that the history has beyond its reserve.
+    #[serde(with = "Since::<9>")]
+    pub is_save_waiting: bool,
 }
 
 /// How far a store's writes have got, by the numbers of its batches. A store that opens with fewer batches than it
@@ -73,7 +76,7 @@ pub struct Space {
     /// As in the map. The capacity is less if others have filled the disk.
     pub configured_bytes: u64,
     pub capacity_bytes: u64,
-    /// The part of the capacity that users may fill. The rest is kept for cleaning, repair and metadata.
+    /// The part of the capacity that files and their history may fill. The rest is kept for cleaning, repair and metadata.
     pub usable_bytes: u64,
     pub used_bytes: u64,
     /// The part of `used_bytes` that is metadata, beyond the little that is set aside for it.
@@ -95,6 +98,9 @@ pub struct Space {
     pub crowded_bytes: u64,
     /// Only in the sum for a cluster: the part of `usable_bytes` that cannot be filled, because the disks are unequal.
     pub stranded_bytes: u64,
+    /// The part of `usable_bytes` that is kept empty for the history's reserve. Only cleaning and repair may use it.
+    #[serde(with = "Since::<9>")]
+    pub withheld_bytes: u64,
 }
 
 impl Space {
@@ -139,9 +145,25 @@ impl Space {
         }
     }
 
-    /// What users' files may take, if they are counted as stripes of full width.
-    pub fn fillable_bytes(self) -> u64 {
+    /// The same disks, if the empty part of the history's reserve may be taken.
+    pub fn with_nothing_withheld(self) -> Space {
+        Space { withheld_bytes: 0, ..self }
+    }
+
+    /// How far saves may fill the disks.
+    pub fn open_bytes(self) -> u64 {
+        self.usable_bytes.saturating_sub(self.withheld_bytes)
+    }
+
+    /// What files and their history may take, if they are counted as stripes of full width.
+    pub fn unstranded_bytes(self) -> u64 {
         self.usable_bytes.saturating_sub(self.stranded_bytes)
+    }
+
+    /// The part of that which saves may fill.
+    pub fn fillable_bytes(self) -> u64 {
+        let product = u128::from(self.unstranded_bytes()) * u128::from(self.open_bytes());
+        (product / u128::from(self.usable_bytes.max(1))) as u64
     }
 
     /// Whether something else has taken room on this disk, and the `others` are not in much the same state.
@@ -169,6 +191,7 @@ impl std::iter::Sum for Space {
             unswept_bytes: all.unswept_bytes.saturating_add(part.unswept_bytes),
             crowded_bytes: all.crowded_bytes.saturating_add(part.crowded_bytes),
             stranded_bytes: all.stranded_bytes.saturating_add(part.stranded_bytes),
+            withheld_bytes: all.withheld_bytes.saturating_add(part.withheld_bytes),
         })
     }
 }

@@ -168,7 +168,7 @@ impl Node {
         let has_no_room = space.free_bytes < space.total_bytes / 100;
         if health.verdict < Verdict::Forming && (has_no_room || self.0.log.is_full()) {
             let disks = self.0.view.cluster_space();
-            let advice = match disks.usable_bytes.saturating_sub(disks.used_bytes) > disks.usable_bytes / 10 {
+            let advice = match disks.open_bytes().saturating_sub(disks.used_bytes) > disks.usable_bytes / 10 {
                 true => ", or raise the capacity of the smallest. Too few disks have room for a stripe",
                 false => "",
             };

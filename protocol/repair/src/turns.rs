@@ -28,8 +28,10 @@ impl Repair {
     pub(crate) async fn take_turn_with_users(&self, fragment: Fragment) {
         let (view, store, turns) = (&self.0.view, &self.0.store, &self.0.turns);
         let (host, bytes) = (view.host(), fragment.bytes() as u64);
-        let leaves_room_for_a_save =
-            || room_for_users(view, store.space(), 0.0) >= self.0.restoring.in_use() as u64 + bytes;
+        let leaves_room_for_a_save = || {
+            room_for_users(view, store.space().with_nothing_withheld(), 0.0)
+                >= self.0.restoring.in_use() as u64 + bytes
+        };
         while garbage_covers_debts(view)
             && !leaves_room_for_a_save()
             && store.saved_bytes() - turns.saved_bytes.get() < bytes * SAVED_PER_RESTORED_BYTE

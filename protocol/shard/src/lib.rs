@@ -18,6 +18,7 @@
 //! | `roll` | whom the shard may answer, and what it has answered |
 //! | `intents` | its part in a change that spans shards |
 //! | `undo`, `lifetimes`, `past`, `trim` | keeping old records and extents for snapshots, reading them, and letting them go |
+//! | `weighing` | which snapshots hold them |
 //! | `last_rights` | who could use an inode when it was deleted |
 //! | `revival`, `reversion` | bringing a deleted or overwritten file back from a snapshot, without moving its bytes |
 
@@ -50,6 +51,7 @@ mod segments;
 mod tests;
 mod trim;
 mod undo;
+mod weighing;
 mod writers;
 
 pub use contents::EarlyRead;
@@ -69,3 +71,4 @@ pub use rights::{Right, is_sticky_for};
 pub use roll::{Enrolment, Presence, Receipt};
 pub use segments::{Fate, Move, PIECES_PER_RELOCATION_MAX, Piece, Usage, earlier_places};
 pub use undo::Held;
+pub use weighing::{Births, Weight};

@@ -10,15 +10,6 @@ use crate::{Draft, State};
 const RECORDS_PER_STEP_MAX: usize = 128;
 
 impl State<'_> {
-    /// The size of some of the old records, and where to go on.
-    pub fn measure_old_records(self, from: Option<&Bytes>) -> (u64, Option<Bytes>) {
-        let from = from.map_or(Old::rows_from(&[]), |it| it.to_vec());
-        let mut rows = self.0.scan(&from, &Old::rows_from(&[u8::MAX]), RECORDS_PER_STEP_MAX + 1);
-        let next = rows.drain(rows.len().min(RECORDS_PER_STEP_MAX)..).next().map(|(row, _)| row);
-        // Each key is in the index too.
-        (rows.iter().map(|(row, value)| 2 * row.len() + value.len()).sum::<usize>() as u64, next)
-    }
-
     /// Rows of the index of old records, for those filed under `epochs`.
     pub(crate) fn index(self, epochs: &Range<Epoch>, from: Option<&Bytes>, limit: usize) -> Vec<Bytes> {
         let from = from.map(|it| it.to_vec()).unwrap_or_default().max(Old::index_from(epochs.start));

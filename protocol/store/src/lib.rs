@@ -138,6 +138,7 @@ impl Store {
         view.host().spawn(store.clone().commit_for_ever(recovered.next_batch));
         view.host().spawn(store.clone().watch_disk());
         view.host().spawn(store.clone().report_as_slots_move());
+        view.host().spawn(store.clone().withhold_room_for_history());
         view.host().spawn(store.clone().sample_while_failing());
         Ok(store)
     }

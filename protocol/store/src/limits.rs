@@ -6,13 +6,15 @@
 //!                           '--------------------- the reserve ---------------------'
 //! ```
 //!
+//! Users' saves stop short of those marks by what is [withheld](Space::withheld_bytes) for the history.
+//!
 //! **Nothing stays above the settled limit.** The room there is lent to a fragment that replaces at least as
 //! much on the same disk, and so it always comes back. Hence a segment can always be rewritten on its own
 //! disks, however full they are, and on any other that has room. All that makes room is such a rewrite.
 //!
 //! Metadata that has outgrown its allowance may go further than users' fragments, cannot be moved, and overshoots its
 //! limit. So it keeps a *margin* free, which counts as used. It is lent like the rest, and is given only to a
-//! repair that has found no other room, on this disk or another.
+//! repair that has found no other room, on this disk or another. The metadata borrows it to compact itself.
 
 use larkfs_base::MIB;
 use larkfs_map::{Space, View};
@@ -27,6 +29,8 @@ const RESERVE_PERMILLE: u64 = 25;
 pub(crate) const RESERVE_BYTES_MIN: u64 = 12 * MIB as u64;
 /// More than metadata has been seen to overshoot its limit by.
 const MARGIN_BYTES_MIN: u64 = 3 * MIB as u64 / 2;
+/// The database shrinks only by a copy of its rows, which needs room beside it.
+const METADATA_PER_MARGIN_MAX: u64 = 8;
 /// A fragment of a full stripe. The rest of the allowance is for the changes that are made meanwhile.
 const IDLE_BYTES_MAX: u64 = MIB as u64;
 
@@ -48,7 +52,10 @@ pub(crate) fn metadata_limit_bytes(capacity_bytes: u64, fragment_bytes: u64) -> 
     let shared_bytes = hard_limit_bytes(capacity_bytes) - reserve_bytes(capacity_bytes) / 8;
     let room_bytes = shared_bytes.saturating_sub(fragment_bytes);
     let lent_bytes = fragment_bytes.saturating_sub(hard_limit_bytes(capacity_bytes)).min(IDLE_BYTES_MAX);
-    room_bytes - (room_bytes / 3).min(margin_bytes_max(capacity_bytes))
+    room_bytes
+        - (room_bytes / 3)
+            .min(usual_margin_bytes(capacity_bytes))
+            .max(room_bytes / (METADATA_PER_MARGIN_MAX + 1))
         + (metadata_allowance_bytes(capacity_bytes) - lent_bytes)
 }
 
@@ -59,10 +66,10 @@ pub(crate) fn idle_bytes(capacity_bytes: u64, metadata_bytes: u64) -> u64 {
 
 /// What is kept free beside `excess_bytes` of metadata beyond its allowance.
 pub(crate) fn margin_bytes(capacity_bytes: u64, excess_bytes: u64) -> u64 {
-    (excess_bytes / 2).min(margin_bytes_max(capacity_bytes))
+    (excess_bytes / 2).min(usual_margin_bytes(capacity_bytes)).max(excess_bytes / METADATA_PER_MARGIN_MAX)
 }
 
-fn margin_bytes_max(capacity_bytes: u64) -> u64 {
+fn usual_margin_bytes(capacity_bytes: u64) -> u64 {
     (reserve_bytes(capacity_bytes) / 4).max(MARGIN_BYTES_MIN)
 }
 
@@ -86,7 +93,7 @@ pub fn room_for_users(view: &View, space: Space, urgency: f64) -> u64 {
     let taken_bytes = if garbage_covers_debts(view) { space.stored_bytes() } else { space.used_bytes };
     let reserve = hard_limit_bytes(space.capacity_bytes).saturating_sub(space.usable_bytes);
     space
-        .usable_bytes
+        .open_bytes()
         .saturating_add((reserve as f64 * 2.0 / 3.0 * urgency) as u64)
         .saturating_sub(taken_bytes)
 }

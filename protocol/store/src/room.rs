@@ -47,6 +47,8 @@ pub struct Room {
     /// The sum of all [`MetadataReservation`]s.
     reserved_metadata_bytes: Cell<u64>,
     metadata_reserved: Signal,
+    /// See [`larkfs_map::View::withheld_share`].
+    withheld_share: Cell<f64>,
 }
 
 /// Keeps room for metadata that is yet to arrive, for as long as it lives.
@@ -102,6 +104,7 @@ impl Room {
             disk_allows_metadata_bytes: Cell::new(u64::MAX),
             reserved_metadata_bytes: Cell::new(0),
             metadata_reserved: Signal::default(),
+            withheld_share: Cell::new(0.0),
         }
     }
 
@@ -123,7 +126,8 @@ impl Room {
             if is_whole { idle_bytes(capacity_bytes, self.expected_metadata_bytes()) } else { 0 };
         let owed_bytes = self.owed_bytes.get();
         let used_bytes = index.used_bytes() + owed_bytes + metadata_bytes;
-        let is_crowded = used_bytes + reserve.min(RESERVE_BYTES_MIN) / 4 > usable_bytes;
+        let withheld_bytes = (usable_bytes as f64 * self.withheld_share.get()) as u64;
+        let is_crowded = used_bytes + withheld_bytes + reserve.min(RESERVE_BYTES_MIN) / 4 > usable_bytes;
         Space {
             configured_bytes: self.configured_bytes,
             capacity_bytes,
@@ -133,6 +137,7 @@ impl Room {
             margin_bytes,
             idle_bytes,
             owed_bytes,
+            withheld_bytes,
             freed_bytes: self.freed_bytes.get().iter().sum::<i64>().max(0) as u64,
             crowded_bytes: if is_crowded { capacity_bytes } else { 0 },
             ..Space::default()
@@ -197,6 +202,16 @@ impl Store {
         }
     }
 
+    /// The figures come with each renewal.
+    pub(crate) async fn withhold_room_for_history(self) {
+        let (view, withheld) = (&self.0.view, &self.0.room.withheld_share);
+        loop {
+            let share = || Some(view.withheld_share()).filter(|&it| it != withheld.get());
+            withheld.set(view.lease_changed().wait_for(share).await);
+            self.report_space();
+        }
+    }
+
     /// Tells the store what metadata takes of its capacity, and returns how much more it may take.
     pub fn share_with_metadata(&self, bytes: u64) -> MetadataRoom {
         let Room { configured_bytes, metadata_bytes, disk_allows_metadata_bytes, .. } = &self.0.room;
@@ -211,9 +226,12 @@ impl Store {
             self.0.view.update_report(|report| report.space = self.space_with_prospects());
             self.give_back_freed_space();
         }
+        let in_capacity_bytes =
+            metadata_limit_bytes(*configured_bytes, self.stored_bytes()).saturating_sub(bytes);
+        let empty_bytes = configured_bytes.saturating_sub(self.stored_bytes() + bytes);
         MetadataRoom {
-            in_capacity_bytes: metadata_limit_bytes(*configured_bytes, self.stored_bytes())
-                .saturating_sub(bytes),
+            in_capacity_bytes,
+            lendable_bytes: empty_bytes.saturating_sub(in_capacity_bytes),
             on_disk_bytes: disk_allows_metadata_bytes.get().saturating_sub(bytes),
         }
     }

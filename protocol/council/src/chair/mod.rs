@@ -144,6 +144,7 @@ impl Chair {
             host.spawn_scoped(chair.clone().complete_successions()),
             host.spawn_scoped(chair.clone().plan()),
             host.spawn_scoped(chair.clone().follow_schedule()),
+            host.spawn_scoped(chair.clone().make_room()),
             host.spawn_scoped(local.contacts.clone().seek_rivals()),
             host.spawn_scoped(chair.clone().review_quarantines()),
         ];

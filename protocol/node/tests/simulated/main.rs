@@ -21,6 +21,7 @@ mod lost_data;
 mod old_disks;
 mod refounding;
 mod requests;
+mod reserve;
 mod restoring;
 mod retiring;
 mod reversions;

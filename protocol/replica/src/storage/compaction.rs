@@ -38,7 +38,8 @@ impl Store {
         let live_bytes = self.usage.row_bytes() + entry_bytes as u64;
         let is_bloated = self.database.borrow().file_bytes() > BLOAT_FACTOR * live_bytes + SLACK_BYTES;
         // A copy that filled the disk would stop the checkpoints, and it needs those to make progress.
-        let room_bytes = self.usage.room_bytes.get().min(self.usage.disk_room_bytes.get());
+        let in_capacity_bytes = self.usage.room_bytes.get().saturating_add(self.usage.lendable_bytes.get());
+        let room_bytes = in_capacity_bytes.min(self.usage.disk_room_bytes.get());
         let has_room = ROOM_PER_ROW_BYTE * live_bytes <= room_bytes.max(SLACK_BYTES / 2);
         (is_bloated && has_room).then(|| self.compaction.borrow().not_before)
     }

@@ -8,6 +8,7 @@ use std::cell::{Cell, RefCell};
 use std::collections::BTreeMap;
 
 use larkfs_base::{KIB, MIB};
+use larkfs_host::disk::MetadataRoom;
 
 use super::Store;
 use super::table::TableId;
@@ -32,13 +33,15 @@ pub struct Usage {
     pub room_bytes: Cell<u64>,
     /// On the disk, which other programs may be filling too.
     pub disk_room_bytes: Cell<u64>,
+    /// See [`MetadataRoom::lendable_bytes`].
+    pub lendable_bytes: Cell<u64>,
 }
 
 impl Default for Usage {
     fn default() -> Usage {
-        let (file_bytes, table_bytes, saving_bytes) = Default::default();
+        let (file_bytes, table_bytes, saving_bytes, lendable_bytes) = Default::default();
         let (room_bytes, disk_room_bytes) = (Cell::new(u64::MAX), Cell::new(u64::MAX));
-        Usage { file_bytes, table_bytes, saving_bytes, room_bytes, disk_room_bytes }
+        Usage { file_bytes, table_bytes, saving_bytes, room_bytes, disk_room_bytes, lendable_bytes }
     }
 }
 
@@ -82,8 +85,25 @@ impl Usage {
 impl Store {
     /// What the files will take of the disk once all that is in memory has been saved.
     pub fn disk_bytes(&self) -> u64 {
-        let changed_bytes = self.unsaved_bytes() + self.usage.saving_bytes.get();
-        self.usage.file_bytes.get() + DISK_BYTES_PER_CHANGED_BYTE * changed_bytes
+        self.usage.file_bytes.get() + self.coming_bytes()
+    }
+
+    fn coming_bytes(&self) -> u64 {
+        DISK_BYTES_PER_CHANGED_BYTE * (self.unsaved_bytes() + self.usage.saving_bytes.get())
+    }
+
+    /// The room for new rows, if the files may grow by `room`.
+    pub fn with_reusable(&self, room: MetadataRoom) -> MetadataRoom {
+        // A room of nothing has not been charged with the rows that are coming.
+        let with = |bytes: u64| match bytes {
+            0 => self.reusable_bytes().saturating_sub(self.coming_bytes()),
+            _ => bytes.saturating_add(self.reusable_bytes()),
+        };
+        MetadataRoom {
+            in_capacity_bytes: with(room.in_capacity_bytes),
+            on_disk_bytes: with(room.on_disk_bytes),
+            ..room
+        }
     }
 
     /// Roughly how many bytes of new rows the database can take without growing.
