@@ -34,6 +34,10 @@ Any program that is killed with a request in the queue, on any file, makes its m
 A warm scan of 64 MiB through `O_RDWR` took 15 ms, and 211 ms after such a kill, in one run on a busy host. Through `O_RDONLY` it took 10 ms both times. A file is purged at most every 20 ms, and 32 files at once.
 Plain use, with creations and removals, left no gap on 6.1, 6.12 or 7.3, and then nothing is paid. No format changes.
 
+## A hang that the fix brought
+On 6.12 a refused `sendfile` was repeated, and took the page's lock again before the purge's own `sync_file_range`, which had found it dirty. The page was clean by then, so its fill waited for the purge, and the purge for that errand.
+The first cure had met the same, as its step 4 says. No sweep or drain now waits for such an errand beside a fill while pages are in doubt. The model's locks are fair, so only `killed_writes.py copy` shows it.
+
 ## What is left
 - **N751.** A reader that passes no gate can get to a dirty, unfilled page before the purge does. `sendfile` then gives `EINTR`, and a load `SIGBUS`, since Linux tries only twice and the reader takes the lock again first. The only other answer to that fill loses the stores.
   With two busy storers on the killed writer's page, and a kill every 35 ms, a storer died in 2 of 60 kills on 6.1, 1 of 60 on 6.12, and none of 200 on 7.3. No store was lost.

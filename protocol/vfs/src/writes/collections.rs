@@ -9,9 +9,9 @@ use std::ops::Range;
 use std::pin::pin;
 use std::rc::Rc;
 
-use futures::StreamExt;
 use futures::future::select;
 use futures::stream::FuturesUnordered;
+use futures::{FutureExt, StreamExt};
 
 use super::stores::Stores;
 use crate::pages::{FilePages, STUCK_AFTER, WHOLE_FILE};
@@ -50,8 +50,12 @@ impl Vfs {
     /// Gives the client all stores that have been made. The inode's lock may be with a `rename` or `link` that waits for this.
     pub(crate) async fn drain(self: Rc<Self>, pages: Rc<FilePages>) {
         if pages.may_have_stores() {
-            if !self.kernel.abilities().opens_by_handle || !self.kernel.write_pages(pages.vnode(), true).await
-            {
+            let is_written = async || {
+                let is_in_vain = || pages.writing.remnants.may_be_locked() && pages.is_filling(&WHOLE_FILE);
+                let in_vain = pin!(self.look_until(is_in_vain).map(|()| false));
+                select(self.kernel.write_pages(pages.vnode(), true), in_vain).await.factor_first().0
+            };
+            if !self.kernel.abilities().opens_by_handle || !is_written().await {
                 self.detach(pages.sweep(WHOLE_FILE)).await;
             }
             self.collect_write_backs(&pages).await;

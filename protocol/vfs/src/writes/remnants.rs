@@ -86,7 +86,7 @@ impl Remnants {
             && (self.may_exist() || self.skipped.borrow().contains(&locked.start))
     }
 
-    /// Whether a write in hand may be keeping a dirty page locked.
+    /// Whether a request in hand may have the lock of a page that is dirty, or that an errand has found so and is still waiting for.
     pub(super) fn may_be_locked(&self) -> bool {
         self.may_exist() || !self.skipped.borrow().is_empty()
     }

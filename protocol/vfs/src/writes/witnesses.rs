@@ -16,7 +16,7 @@ use futures::future::{Either, select};
 
 use super::Turns;
 use crate::kernel::KeptPages;
-use crate::pages::{FilePages, PAGE_BYTES, STUCK_AFTER};
+use crate::pages::{FilePages, PAGE_BYTES, STUCK_AFTER, WHOLE_FILE};
 use crate::vfs::Vfs;
 
 /// Of each sweep, the last so many. A read goes from the start of its buffer to the end.
@@ -82,11 +82,12 @@ impl Vfs {
             }
         };
         // No page is written back during a truncation, which may be waiting for this sweep, and which dismisses all witnesses.
-        // Nor is one that a failed write has left unfilled, while the next write waits for this sweep.
+        // An unfilled page can be locked by a request that waits for this sweep too.
         let is_in_vain = || {
             is_too_late()
                 || pages.writing.stores.are_held_back()
-                || pages.is_changing() && pages.writing.remnants.may_be_locked()
+                || pages.writing.remnants.may_be_locked()
+                    && (pages.is_changing() || pages.is_filling(&WHOLE_FILE))
         };
         select(pin!(call), pin!(self.look_until(is_in_vain))).await;
         drop(turn);
@@ -133,7 +134,7 @@ impl Vfs {
         }
     }
 
-    async fn look_until(&self, is_so: impl Fn() -> bool) {
+    pub(super) async fn look_until(&self, is_so: impl Fn() -> bool) {
         loop {
             self.host.sleep(STUCK_AFTER).await;
             if is_so() {
