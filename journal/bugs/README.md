@@ -243,6 +243,8 @@ The *first audit of the code* is the [hostile reading of `d214d2e`](../open-bugs
 - [N441](N441-stores-without-room-are-dropped.md): Stores that find no room are dropped once another machine has changed their file.
 - [N482](N482-direct-read-of-a-growing-file.md): A read with `O_DIRECT` showed two versions of a growing file.
 - [N500, N601, N677](N500-N601-N677-bytes-of-writes-that-never-arrived.md): The bytes of a killed or refused write stayed in the pages, and a read wiped out stores.
+- [N665, N667](N665-N667-the-keeper-lacked-memory-and-descriptors.md): The keeper stood still when memory was short, and ran out of descriptors.
+- [N727](N727-a-witness-was-held-to-another-page.md): Stores were dropped for a direct read that nobody had made.
 - [N630, N632](N630-N632-a-truncation-failed-and-was-made.md): A truncation failed at a lapse, and had been made.
 - [K38](K38-a-repair-waited-for-ever.md): A repair waited for ever.
 - [K39](K39-no-council-after-swapped-disks.md): No council after swapped disks.

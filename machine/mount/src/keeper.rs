@@ -7,6 +7,7 @@ mod bar;
 mod crew;
 mod pace;
 mod remnants;
+mod residence;
 mod root;
 mod spiller;
 mod stand_in;
@@ -60,6 +61,7 @@ pub fn keeper() -> io::Result<()> {
         fs::write("/proc/self/autogroup", NICE.to_string()),
         fs::write("/proc/self/oom_score_adj", "-1000"),
     );
+    residence::stay_resident();
 
     let (connection, mut node) = (Arc::new(connection), [0; 4]);
     recv(&link, &mut node, RecvFlags::PEEK)?;

@@ -65,8 +65,10 @@ pub(crate) struct Shared {
     pub hurried: Hurried,
     /// 40c8c4e3 takes this for the id of a process.
     always_zero: AtomicU64,
+    /// The highest that any keeper has had for a call at the bar.
+    pub highest_descriptor: AtomicU64,
     /// For fields that a later release can add without a new [`Layout`].
-    spare: [AtomicU64; 30],
+    spare: [AtomicU64; 29],
     pub slots: Slots,
     pub notes: NoteTable,
 }

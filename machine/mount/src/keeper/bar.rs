@@ -16,6 +16,7 @@ use larkfs_vfs::Note;
 use rustix::event::{PollFd, PollFlags, poll};
 use rustix::fs::{AtFlags, StatxFlags, statx};
 use rustix::path::Arg;
+use rustix::process::{Resource, Rlimit, getrlimit, setrlimit};
 use zerocopy::{FromBytes, IntoBytes};
 
 use super::pace::Precedence;
@@ -29,7 +30,8 @@ const MARK_RETRY_PAUSE: Duration = Duration::from_millis(100);
 const GATED_CALLS: [libc::c_long; 5] = callers::READS;
 /// With its numbers for 32-bit x86 and Arm programs.
 const COPY_FILE_RANGE: [libc::c_long; 3] = [libc::SYS_copy_file_range, 377, 391];
-const DESCRIPTORS_MAX: i32 = 1024;
+/// A keeper of an earlier release does not say how many it has used.
+const USUAL_DESCRIPTORS_MAX: u64 = 1024;
 /// `FAN_DENY_ERRNO`, from Linux 6.14. It takes only a few errors, and `ENOTCONN` is not among them.
 const DENY_WITH_EIO: u32 = libc::FAN_DENY | (libc::EIO as u32) << 24;
 
@@ -100,7 +102,8 @@ impl Bar {
         let mut bar = Bar { connection: connection.clone(), mover: None, set_for: Arc::default() };
         if let Some(group) = &connection.group {
             // Nothing says which calls an earlier keeper was holding, or in which files.
-            (0..DESCRIPTORS_MAX).for_each(|descriptor| answer(group, descriptor, Verdict::Refused));
+            let used = connection.shared.highest_descriptor.load(SeqCst) + USUAL_DESCRIPTORS_MAX;
+            (0..used as i32).for_each(|descriptor| answer(group, descriptor, Verdict::Refused));
             connection.shared.held_calls.store(0, SeqCst);
             let set_for = bar.set_for.clone();
             bar.mover = Some(bar.spawn(OwnThread::MovingBar, move |connection, group| {
@@ -164,13 +167,16 @@ fn admit_calls(connection: &Connection, group: &Group) {
             if !connection.shared.is_keepers(callers::this_thread()) {
                 return;
             }
-            // This opens the call's file. If that fails, so does the call.
+            // The read opens the call's file. If that fails, so does the call. systemd's soft limit is 1,024.
+            let most = getrlimit(Resource::Nofile).maximum;
+            let _may_be_refused = setrlimit(Resource::Nofile, Rlimit { current: most, maximum: most });
             if rustix::io::read(&group.0, &mut bytes).is_err() {
                 continue;
             }
             let Event { descriptor, thread, .. } = zerocopy::transmute!(bytes);
             // SAFETY: the kernel has opened it for this event.
             let file = unsafe { OwnedFd::from_raw_fd(descriptor) };
+            connection.shared.highest_descriptor.fetch_max(descriptor.cast_unsigned().into(), SeqCst);
             let held = &connection.shared.held_calls;
             held.fetch_add(1, SeqCst);
             let decide = move |verdict| {

@@ -5,7 +5,7 @@
 //! while after a sweep, as **witnesses**. If one of them changes, the file is fenced.
 
 use std::cell::{Cell, RefCell};
-use std::collections::{BTreeMap, VecDeque};
+use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use std::ops::Range;
 use std::pin::pin;
 use std::rc::Rc;
@@ -33,6 +33,8 @@ pub(crate) struct Witnesses {
     written: RefCell<Checksums>,
     /// Those of the sweep that is under way.
     called: RefCell<Option<Rc<dyn KeptPages>>>,
+    /// Their offsets. One that gets another page before the sweep has ended is left out, since later write-backs are of that page.
+    offsets: RefCell<BTreeSet<u64>>,
     dropped: RefCell<VecDeque<(Rc<dyn KeptPages>, Checksums)>>,
     are_being_called: Cell<bool>,
     sweeps: Cell<u64>,
@@ -54,12 +56,20 @@ impl Witnesses {
 
     pub fn note_fill(&self, bytes: &Range<u64>) {
         self.written.borrow_mut().extract_if(bytes.clone(), |_, _| true).for_each(drop);
+        self.offsets.borrow_mut().extract_if(bytes.clone(), |_| true).for_each(drop);
+    }
+
+    /// Those of the pages that have been called, at the end of their sweep.
+    fn take_checksums(&self) -> Checksums {
+        let (mut checksums, offsets) = (self.written.take(), self.offsets.take());
+        checksums.retain(|at, _| offsets.contains(at));
+        checksums
     }
 
     pub(super) fn forget(&self, bytes: &Range<u64>) {
         let pages = bytes.start - bytes.start % PAGE_BYTES..bytes.end;
-        let (mut written, mut dropped) = (self.written.borrow_mut(), self.dropped.borrow_mut());
-        for checksums in dropped.iter_mut().map(|(_, checksums)| checksums).chain([&mut *written]) {
+        self.note_fill(&pages);
+        for (_, checksums) in self.dropped.borrow_mut().iter_mut() {
             checksums.extract_if(pages.clone(), |_, _| true).for_each(drop);
         }
     }
@@ -96,7 +106,7 @@ impl Vfs {
             return;
         }
         witnesses.sweeps.set(sweeps + 1);
-        let checksums = witnesses.written.take();
+        let checksums = witnesses.take_checksums();
         // Pages that have outlasted another machine's truncation may have been cleared.
         if let Some(kept) = witnesses.called.take().filter(|_| !pages.writing.originals.are_pinned()) {
             let (vfs, pages, mut dropped) = (self.shared(), pages.clone(), witnesses.dropped.borrow_mut());
@@ -125,6 +135,7 @@ impl Vfs {
             if offsets.is_empty() {
                 return None;
             }
+            witnesses.offsets.replace(offsets.iter().copied().collect());
             let one_is_locked = pin!(self.look_until(|| !offsets.iter().all(is_free)));
             if let Either::Left((kept, _)) =
                 select(self.kernel.keep_pages(pages.vnode(), offsets.clone()), one_is_locked).await
@@ -163,5 +174,21 @@ impl Vfs {
                 return self.client.lose_stores(pages.vnode().ino());
             }
         }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_witness_is_not_held_to_the_write_back_of_its_successor() {
+        let (witnesses, pages) = (Witnesses::default(), [0, PAGE_BYTES, 2 * PAGE_BYTES]);
+        witnesses.note_write_back(0, &[1; 3 * PAGE_BYTES as usize]);
+        witnesses.offsets.replace(pages.into());
+        witnesses.note_fill(&(0..PAGE_BYTES));
+        witnesses.forget(&(PAGE_BYTES..2 * PAGE_BYTES));
+        witnesses.note_write_back(0, &[2; 3 * PAGE_BYTES as usize]);
+        assert_eq!(Vec::from_iter(witnesses.take_checksums().into_keys()), [pages[2]]);
     }
 }
