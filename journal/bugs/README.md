@@ -19,6 +19,7 @@ The *first audit of the code* is the [hostile reading of `d214d2e`](../open-bugs
 - [L10](L10-lost-locks-guard-nothing-else.md): The holder of a lost lock went on changing other files.
 - [L11](L11-written-pages-undo-saves.md): A page that was written back undid other saves.
 - [L12](L12-stores-left-behind.md): Unlocking, renaming and exiting left stores behind.
+- [N720, N722, N724, N725](N720-N722-N724-N725-what-follows-dropped-writes.md): A crash dropped writes, and a database went on as if they had been saved.
 - [L13](L13-zeroes-are-saved.md): Zeroes were saved after a `read` into a mapping, and over an append.
 - [L14](L14-dirty-pages-of-a-paused-node.md): A paused node's dirty pages stayed readable and writable.
 - [L15](L15-a-directory-that-is-gone.md): A node wrote into a disk that was mounted over it, and into files that were deleted.

@@ -342,6 +342,7 @@ impl Locks {
             self.await_own_locks(file).await;
         }
         let mut saved = self.save_changes(user, file.ino, true).await;
+        file.changed.wait_until(|| file.locks.borrow().unjudged_losses == 0).await;
         let _turn = file.lock_calls.take(1).await;
         self.session.sync_lease();
         if let Err(error @ (Error::NoSpace | Error::TooFewNodes)) = saved

@@ -31,6 +31,12 @@ pub enum Note {
     Failed { handle: Handle, for_good: bool },
     /// A file that has been opened for writing. The kernel's dirty pages rest on the version `basis`.
     Written { ino: Ino, has_unsaved: bool, is_marked: bool, basis: u64 },
+    /// Writes have been dropped that were made under this owner's locks, or that may have been.
+    Halted { ino: Ino, owner: LockOwner, stops_all: bool },
+    /// One of those who have made a file's unsaved writes. If a file has no such note, any of its writers may have.
+    Author { ino: Ino, uid: u32, thread: u32, is_mapper: bool },
+    /// Nothing has to follow the file's unsaved writes, or all that has to has been stopped.
+    NoAuthor { ino: Ino },
 }
 
 /// The notes about one thing. They are erased when this is dropped.

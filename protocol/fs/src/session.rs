@@ -26,6 +26,7 @@
 
 mod cached;
 mod calls;
+mod dependents;
 mod displaced;
 mod fence;
 mod file_tokens;
@@ -55,7 +56,7 @@ use futures::channel::oneshot;
 use futures::future::Shared;
 use futures::{StreamExt, stream};
 use larkfs_base::{Ino, LeaseId, Recent, ShardId, Timestamp};
-use larkfs_host::{Host, Signal};
+use larkfs_host::{Budget, Host, Signal};
 use larkfs_map::{HeldLease, View};
 use larkfs_meta::{HasOpenSave, ListShown, Router, Serial, Token};
 
@@ -107,9 +108,11 @@ struct State {
     /// Whether a task is cutting the token table down to its bound.
     evicting: Cell<bool>,
 
-    /// Includes every file that has a lock which is lost or in doubt.
+    /// Includes every file that has a lock which is lost, halted or in doubt.
     unsure_files: RefCell<BTreeSet<Ino>>,
     kin: kin::Kin,
+    /// Lets the dependents of one loss be sought at a time.
+    judging: Budget,
     lineages: lineages::Lineages,
     locks_changed: Signal,
     displaced: RefCell<displaced::Displaced>,
@@ -144,6 +147,7 @@ impl Session {
             sweeping: Cell::new(false),
             evicting: Cell::new(false),
             unsure_files: RefCell::default(),
+            judging: Budget::new(1),
             displaced: RefCell::default(),
             locks_changed: Signal::default(),
             changes_under_way: RefCell::default(),

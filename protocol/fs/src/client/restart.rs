@@ -3,13 +3,13 @@
 //! Its files and locks are set up as they were under its last lease. What follows is then as after any lapse: locks are
 //! reclaimed or lost, and stores are saved unless they have been overtaken. Only its buffered writes have gone.
 
-use std::collections::BTreeSet;
+use std::collections::{BTreeMap, BTreeSet};
 
 use larkfs_base::{Ino, LeaseId};
 use larkfs_meta::Lock;
 
 use super::Client;
-use crate::files::{Holding, Reading, User};
+use crate::files::{Halt, Holding, Reading, User};
 use crate::{Access, Error, Handle, Note};
 
 /// These must come in the step in which the client is started.
@@ -34,7 +34,8 @@ impl Client {
 
     /// After the handles.
     pub fn inherit(&self, notes: BTreeSet<Note>) {
-        let (files, mut whole) = (&self.parts.files, BTreeSet::new());
+        let (session, files, mut whole) = (&self.parts.session, &self.parts.files, BTreeSet::new());
+        let mut authors = BTreeMap::<Ino, BTreeSet<User>>::new();
         for note in notes {
             match note {
                 Note::Lock {
@@ -72,14 +73,33 @@ impl Client {
                         whole.insert(ino)
                     };
                 }
+                Note::Halted { ino, owner, stops_all } => {
+                    let Some(file) = files.file(ino) else { continue };
+                    if file.is_shared_memory() {
+                        session.spoil(&file);
+                    } else if let Some(holding) = file.locks.borrow_mut().of_mut(owner) {
+                        holding.raise_halt(if stops_all { Halt::AllChanges } else { Halt::ThisFile });
+                    }
+                }
+                Note::Author { ino, uid, thread, is_mapper } => {
+                    let mapped = is_mapper.then_some(ino);
+                    authors.entry(ino).or_default().insert(User { uid, thread, mapped });
+                }
+                Note::NoAuthor { ino } => _ = authors.entry(ino).or_default(),
             }
         }
         for file in files.all() {
             if files.is_open_for_writing(&file) && !whole.contains(&file.ino) {
-                self.parts.session.lose_writes(&file, Error::WritesLost);
+                match authors.get(&file.ino) {
+                    Some(authors) => session.lose_writes_of(&file, Error::WritesLost, authors),
+                    None => session.lose_writes(&file, Error::WritesLost),
+                }
+                if file.is_shared_memory() {
+                    session.spoil(&file);
+                }
             }
-            self.parts.session.note_change_of_locks(&file);
-            self.parts.session.doubt_locks(&file);
+            session.note_change_of_locks(&file);
+            session.doubt_locks(&file);
             self.parts.writer.start_committer(&file);
             file.update_note();
         }

@@ -20,6 +20,18 @@ use crate::{Handle, Note};
 #[derive(Clone, Default)]
 pub(crate) struct HeldLocks {
     owners: BTreeMap<LockOwner, Holding>,
+    /// How many other files have lost writes that may have been made under these locks (see `session/dependents.rs`).
+    pub unjudged_losses: usize,
+}
+
+/// What an exclusive lock's programs may not do until they have given it up, because writes of theirs have been dropped.
+#[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
+pub(crate) enum Halt {
+    No,
+    /// The writes may have been the locked file's journal.
+    ThisFile,
+    /// They were the locked file's own, and any change may end its journal.
+    AllChanges,
 }
 
 /// Another user of a database that shares memory (see `locks/shared_memory.rs`).
@@ -68,6 +80,8 @@ pub(crate) struct Holding {
     pub has_dropped_writes: bool,
     /// Its handle has been released, as the file's last. So none that is open now has relied on these locks.
     pub is_left_behind: bool,
+    /// It counts only while a lock is exclusive.
+    pub halt: Halt,
 }
 
 impl Holding {
@@ -82,7 +96,30 @@ impl Holding {
             is_lost: false,
             has_dropped_writes: false,
             is_left_behind: false,
+            halt: Halt::No,
         }
+    }
+
+    fn is_exclusive(&self) -> bool {
+        self.locks.iter().any(|lock| lock.exclusive)
+    }
+
+    pub fn halt(&self) -> Halt {
+        if self.halt != Halt::No && self.is_exclusive() { self.halt } else { Halt::No }
+    }
+
+    /// False if it has no exclusive lock.
+    pub fn raise_halt(&mut self, halt: Halt) -> bool {
+        self.halt = self.halt().max(halt);
+        self.is_exclusive()
+    }
+
+    pub fn is_lost_or_halted(&self) -> bool {
+        self.is_lost || self.halt() != Halt::No
+    }
+
+    pub fn is_on_region(&self) -> bool {
+        self.locks == [Lock::on_region(self.handle.0, false)]
     }
 
     pub fn is_in_doubt(&self, lease: Option<LeaseId>) -> bool {
@@ -136,7 +173,11 @@ impl HeldLocks {
     pub fn notes(&self, ino: Ino) -> impl Iterator<Item = Note> {
         self.all().flat_map(move |(owner, holding)| {
             let Holding { lease, handle, user: User { uid, .. }, is_lost, has_dropped_writes, .. } = *holding;
-            holding.locks.iter().map(move |lock| {
+            let is_suspect = self.unjudged_losses > 0;
+            let has_dropped_writes = has_dropped_writes || is_suspect;
+            let halted = Note::Halted { ino, owner, stops_all: holding.halt() == Halt::AllChanges };
+            let halted = (is_suspect || holding.halt() != Halt::No).then_some(halted);
+            halted.into_iter().chain(holding.locks.iter().map(move |lock| {
                 let (is_shared, range, pid) = (!lock.exclusive, (lock.range.start, lock.range.end), lock.pid);
                 Note::Lock {
                     ino,
@@ -150,7 +191,7 @@ impl HeldLocks {
                     handle,
                     uid,
                 }
-            })
+            }))
         })
     }
 
@@ -170,6 +211,7 @@ impl HeldLocks {
     /// the owner did not hold before.
     pub fn add(&mut self, mut holding: Holding, lock: Lock) -> Vec<Range<u64>> {
         if let Some(earlier) = self.owners.remove(&lock.owner) {
+            holding.halt = earlier.halt();
             holding.locks = earlier.locks;
             holding.has_dropped_writes = earlier.has_dropped_writes;
         }
@@ -207,11 +249,11 @@ impl HeldLocks {
         lost.find(|lost| lost.exclusive || wanted.exclusive).cloned()
     }
 
-    /// Whether a write to this file might be relying on a lock that was lost. That is true of every write, except one
+    /// Whether a write to this file might be relying on a lock that was lost or halted. That is true of every write, except one
     /// through a handle whose `locker` holds a lock now.
     pub fn may_rely_on_lost(&self, locker: Option<LockOwner>) -> bool {
-        self.owners.values().any(|holding| holding.is_lost)
-            && locker.and_then(|owner| self.of(owner)).is_none_or(|holding| holding.is_lost)
+        self.owners.values().any(Holding::is_lost_or_halted)
+            && locker.and_then(|owner| self.of(owner)).is_none_or(Holding::is_lost_or_halted)
     }
 }
 

@@ -11,7 +11,7 @@
 //!
 //! While programs here are in the database, its stores are kept even if they find no room, or their user loses a lock on another
 //! file. The holder of a mutex in that memory would otherwise die without waking those who wait for it, and they would keep the
-//! database from everybody. If that user's other writes are dropped, the memory may be ahead of the database, and so grants no
+//! database from everybody. If its programs' other writes are dropped, the memory may be ahead of the database, and so grants no
 //! further lock until its programs have left. If stores are dropped after all, its pages are not filled again either.
 
 use std::ops::Range;

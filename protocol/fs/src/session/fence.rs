@@ -10,7 +10,7 @@ use larkfs_meta::Token;
 
 use super::Session;
 use crate::files::buffer::Batch;
-use crate::files::{Activity, Dropped, File, OpenFile, Sharing, User};
+use crate::files::{Activity, Dropped, File, OpenFile, User};
 use crate::{Access, Error};
 
 impl Session {
@@ -78,28 +78,24 @@ impl Session {
         dropped
     }
 
-    /// Fences a file for writes that are not in the buffer: stores that cannot be taken, or those of an earlier process.
+    /// Fences a file for writes that are not in the buffer, and that any of its writers may have made.
     pub fn lose_writes(&self, file: &File, error: Error) {
         let writers = self.0.files.handles_of(file).into_iter().filter(|it| it.access.can_write());
-        self.record_loss(file, error, &writers.filter_map(|it| it.mapper()).collect());
+        self.lose_writes_of(file, error, &writers.filter_map(|it| it.mapper()).collect());
+    }
+
+    pub fn lose_writes_of(&self, file: &File, error: Error, authors: &BTreeSet<User>) {
+        self.record_loss(file, error, authors);
         self.fence(file, error);
     }
 
-    fn record_loss(&self, file: &File, error: Error, users: &BTreeSet<User>) {
+    fn record_loss(&self, file: &File, error: Error, authors: &BTreeSet<User>) {
         tracing::warn!(ino = %file.ino, "writes to a file have failed: {error}");
         self.host().meters().add("client_writes_failed", 1);
         if !larkfs_base::planted("losses-are-forgotten") {
             file.tenure.note_loss();
         }
-        self.fail_next_unlocks(file, users);
-        for memory in self.0.files.all().iter().filter(|it| it.sharing.get() == Sharing::Sound) {
-            if matches!(error, Error::LockLost | Error::NoSpace | Error::TooFewNodes)
-                && memory.locks.borrow().all().any(|(_, it)| self.any_acts_for(users, memory, it))
-            {
-                memory.sharing.set(Sharing::Spoilt);
-                memory.update_note();
-            }
-        }
+        self.stop_dependents(file, error, authors);
     }
 
     /// An unlock may be the only call that can still tell these users of a loss.

@@ -13,27 +13,33 @@ use larkfs_meta::{Answer, Done, LockOwner};
 use super::calls::answer_without_manager;
 use super::lineages::Subject;
 use super::{Look, Order, Session};
-use crate::files::{File, Holding, User};
+use crate::files::{File, Halt, Holding, User};
 use crate::{Error, Result};
 
 impl Session {
-    /// Whether any lock that is lost or in doubt `is_chosen`.
-    fn has_unsure_lock(&self, mut is_chosen: impl FnMut(&Rc<File>, &Holding) -> bool) -> bool {
+    /// Whether any lock that is lost, halted or in doubt `is_chosen`.
+    fn has_troubled_lock(&self, mut is_chosen: impl FnMut(&Rc<File>, &Holding) -> bool) -> bool {
         let (mut has, lease) = (false, self.lease());
         self.0.unsure_files.borrow_mut().retain(|&ino| {
             let Some(file) = self.0.files.file(ino) else { return false };
             let locks = file.locks.borrow();
-            let unsure = || locks.all().map(|(_, it)| it).filter(|it| it.is_lost || it.is_in_doubt(lease));
-            has = has || unsure().any(|it| is_chosen(&file, it));
-            unsure().next().is_some()
+            let troubled =
+                || locks.all().map(|(_, it)| it).filter(|it| it.is_lost_or_halted() || it.is_in_doubt(lease));
+            has = has || troubled().any(|it| is_chosen(&file, it));
+            troubled().next().is_some()
         });
         has
     }
 
-    fn unsure_locks(&self) -> Vec<Subject> {
+    fn troubled_locks(&self) -> Vec<Subject> {
         let mut locks = Vec::new();
-        self.has_unsure_lock(|file, holding| (locks.push((file.clone(), holding.clone())), false).1);
+        self.has_troubled_lock(|file, holding| (locks.push((file.clone(), holding.clone())), false).1);
         locks
+    }
+
+    /// Whether any lock that is lost or in doubt `is_chosen`.
+    fn has_unsure_lock(&self, is_chosen: impl Fn(&Rc<File>, &Holding) -> bool) -> bool {
+        self.has_troubled_lock(|file, it| (it.is_lost || it.is_in_doubt(self.lease())) && is_chosen(file, it))
     }
 
     /// Whether any of `users` relies on such a lock.
@@ -45,9 +51,9 @@ impl Session {
         users.iter().any(|&user| self.0.lineages.acts_for(user, file, holding))
     }
 
-    /// Whether the program has been seen to act for none of the file's locks that are lost or in doubt, and there are some.
+    /// Whether the program has been seen to act for none of the file's locks that are lost, halted or in doubt, and there are some.
     pub fn is_stranger_to(&self, file: &File, user: Option<User>) -> bool {
-        let is_unsure = |it: &&Holding| it.is_lost || it.is_in_doubt(self.lease());
+        let is_unsure = |it: &&Holding| it.is_lost_or_halted() || it.is_in_doubt(self.lease());
         let locks = file.locks.borrow();
         let mut unsure = locks.all().map(|(_, it)| it).filter(is_unsure).peekable();
         unsure.peek().is_some()
@@ -63,7 +69,7 @@ impl Session {
         }
         let users = users.into_iter().collect();
         // Further locks may have fallen into doubt meanwhile.
-        while Box::pin(self.0.lineages.look_into(&users, &self.unsure_locks(), look)).await {
+        while Box::pin(self.0.lineages.look_into(&users, &self.troubled_locks(), look)).await {
             look = Look::Any;
         }
     }
@@ -80,10 +86,13 @@ impl Session {
         self.0.lineages.look_into(&users, &locks, Look::Recent).await;
     }
 
-    /// Fails if the program acts for a lock that has been lost, and has not been given up since.
+    /// Fails if the program acts for a lock that has been lost or has halted all changes, and has not been given up since.
     pub fn check_user(&self, user: Option<User>) -> Result<()> {
         let has_lost = !self.0.unsure_files.borrow().is_empty()
-            && self.relies_on(&user.into_iter().collect(), |holding| holding.is_lost);
+            && self.has_troubled_lock(|file, it| {
+                (it.is_lost || it.halt() == Halt::AllChanges)
+                    && user.is_some_and(|user| self.0.lineages.acts_for(user, file, it))
+            });
         if has_lost { Err(Error::LockLost) } else { Ok(()) }
     }
 
@@ -139,7 +148,8 @@ impl Session {
     }
 
     pub fn has_locks_in_doubt(&self, file: &File) -> bool {
-        file.locks.borrow().all().any(|(_, holding)| holding.is_in_doubt(self.lease()))
+        let locks = file.locks.borrow();
+        locks.unjudged_losses > 0 || locks.all().any(|(_, holding)| holding.is_in_doubt(self.lease()))
     }
 
     /// Whether a change by `users` must wait until it is known if a lock has been lost. The locks of `file` count too.

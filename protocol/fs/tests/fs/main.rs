@@ -8,6 +8,7 @@ mod cluster;
 mod costs;
 mod crowds;
 mod databases;
+mod dependents;
 mod greed;
 mod holders;
 mod jobs;

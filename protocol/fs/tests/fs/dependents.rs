@@ -1,0 +1,135 @@
+//! Once writes are dropped, nothing goes on that had to be saved after them, and other jobs of their user notice nothing.
+
+use std::time::Duration;
+
+use larkfs_base::{Bytes, Ino};
+use larkfs_fs::{
+    Access, Client, Error, Handle, Lineage, Lock, LockFamily, LockOwner, Place, Refusal, Result,
+};
+use larkfs_world::World;
+
+use crate::cluster::{Shorthand, Workstation, cluster};
+
+const USER: u32 = 7;
+const JOB: u32 = 10;
+const OTHER_JOB: u32 = 20;
+const WHOLE: std::ops::Range<u64> = 0..u64::MAX;
+
+/// A program on the last node. It has opened a file of its own, and a journal.
+struct Job<'a> {
+    ws: &'a Workstation,
+    pid: u32,
+    files: [Ino; 2],
+    handles: [Handle; 2],
+}
+
+impl Job<'_> {
+    fn start(ws: &[Workstation], pid: u32, contents: Bytes) -> Job<'_> {
+        let files =
+            ["file", "journal"].map(|it| ws[0].save(Ino::ROOT, &format!("{it}-{pid}"), contents.clone()));
+        let open = |ino| {
+            ws[4].run(async move |fs| fs.as_user(USER).in_thread(pid).open(ino, Access::ReadWrite).await)
+        };
+        let handles = files.map(|ino| open(ino).unwrap());
+        let lineage = Lineage { processes: vec![pid], handles: handles.into(), is_whole: true };
+        ws[4].kernel.lineages.borrow_mut().insert(pid, lineage);
+        Job { ws: &ws[4], pid, files, handles }
+    }
+
+    fn run<T: 'static>(&self, calls: impl AsyncFnOnce(Client, [Handle; 2]) -> T + 'static) -> T {
+        let (pid, handles) = (self.pid, self.handles);
+        self.ws.run(async move |fs| calls(fs.as_user(USER).in_thread(pid), handles).await)
+    }
+
+    fn owner(&self) -> LockOwner {
+        LockOwner { family: LockFamily::Fcntl, id: self.pid.into() }
+    }
+
+    fn lock(&self, range: std::ops::Range<u64>, exclusive: bool) -> Result<()> {
+        let lock = Lock { owner: self.owner(), range, exclusive, pid: self.pid };
+        self.run(async move |fs, [file, _]| fs.lock(file, lock, false).await)
+    }
+
+    fn unlock(&self) -> Result<()> {
+        let owner = self.owner();
+        self.run(async move |fs, [file, _]| fs.unlock(file, owner, WHOLE).await)
+    }
+
+    fn write(&self, which: usize) -> Result<()> {
+        let pid = self.pid;
+        self.run(async move |fs, handles| {
+            fs.note_author(handles[which], pid).await;
+            fs.put(handles[which], Place::At(0), "new".into()).await
+        })
+    }
+
+    fn lose_writes(&self, which: usize) {
+        let ino = self.files[which];
+        self.run(async move |fs, _| fs.lose_stores(ino))
+    }
+
+    fn remove_journal(&self) -> Result<()> {
+        let name = format!("journal-{}", self.pid);
+        self.run(async move |fs, _| fs.rm(Ino::ROOT, name.as_bytes()).await)
+    }
+}
+
+const FILE: usize = 0;
+const JOURNAL: usize = 1;
+
+fn two_transactions(ws: &[Workstation]) -> [Job<'_>; 2] {
+    let jobs = [JOB, OTHER_JOB].map(|pid| Job::start(ws, pid, "old".into()));
+    for job in &jobs {
+        job.lock(WHOLE, true).and(job.write(JOURNAL)).unwrap();
+    }
+    jobs
+}
+
+fn let_all_be_saved(world: &World) {
+    world.run_for(Duration::from_secs(5));
+}
+
+#[test]
+fn a_locked_file_is_not_saved_without_its_journal() {
+    let (world, ws) = cluster(0, 5);
+    let [job, other] = two_transactions(&ws);
+    other.write(FILE).and(job.write(FILE)).unwrap();
+    job.lose_writes(JOURNAL);
+    let_all_be_saved(&world);
+    assert_eq!([&job, &other].map(|it| ws[1].contents(it.files[FILE])), ["old", "new"]);
+    assert_eq!([&job, &other].map(Job::unlock), [Err(Error::LockLost), Ok(())]);
+}
+
+#[test]
+fn nor_is_it_written_until_it_has_been_locked_anew() {
+    let (world, ws) = cluster(1, 5);
+    let [job, other] = two_transactions(&ws);
+    job.lose_writes(JOURNAL);
+    let_all_be_saved(&world);
+    job.lock(WHOLE, true).unwrap();
+    assert_eq!([&job, &other].map(|it| it.write(FILE)), [Err(Error::LockLost), Ok(())]);
+    assert_eq!(job.unlock(), Err(Error::LockLost));
+    assert_eq!(job.lock(WHOLE, true).and(job.write(FILE)).and(job.unlock()), Ok(()));
+}
+
+#[test]
+fn a_journal_is_not_ended_once_its_locked_file_has_lost_writes() {
+    let (_world, ws) = cluster(2, 5);
+    let [job, other] = two_transactions(&ws);
+    job.write(FILE).unwrap();
+    job.lose_writes(FILE);
+    assert_eq!([&job, &other].map(|it| it.write(JOURNAL)), [Err(Error::LockLost), Ok(())]);
+    assert_eq!([&job, &other].map(Job::remove_journal), [Err(Error::LockLost), Ok(())]);
+    assert_eq!((job.unlock(), job.remove_journal()), (Err(Error::LockLost), Ok(())));
+}
+
+#[test]
+fn shared_memory_grants_no_lock_once_its_programs_have_lost_writes() {
+    let (_world, ws) = cluster(3, 5);
+    let jobs = [JOB, OTHER_JOB].map(|pid| Job::start(&ws, pid, vec![0; 32 << 10].into()));
+    for job in &jobs {
+        job.lock(128..129, false).and(job.write(JOURNAL)).unwrap();
+    }
+    jobs[0].lose_writes(JOURNAL);
+    assert_eq!(jobs.map(|it| it.lock(120..121, true)), [Err(Refusal::LocksFull.into()), Ok(())]);
+}
