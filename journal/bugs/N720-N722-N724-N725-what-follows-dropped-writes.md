@@ -22,18 +22,19 @@ Shared memory was spoilt for three errors, of which a crash was not one, and a r
 The last row is the same mistake in the other direction, and was found by reading. A crash between SQLite's last write and its `unlink` of the journal would have left half of a transaction, with no journal.
 
 A restarted node must know the authors, so a file with unsaved writes has a note for each (`Note::Author`). It then looks at them, as it does for a lost lock.
-Until it has, every locked file is in doubt, and its notes assume the worst, in case of a second crash. So another job of the same user notices nothing. Before, each crash that cost any writes failed that job's next unlock.
+Until it has, their users' locked files are in doubt, and the notes assume the worst, in case of a second crash. So another job of the same user notices nothing. Before, each crash that cost any writes failed that job's next unlock.
 
 **What was not done.**
 - To fence by user, as the reports proposed, takes a few lines. But a farm runs as one user, so one lost line of a log would have failed every database on the machine.
 - To fence the locked file fails its descriptor for good. A daemon that keeps a bare lock file open could never have locked it again. With a halt that ends at the unlock, SQLite rolls back and goes on, on the same connection.
 
-**Wrong guesses.** The first forms of two scripts showed no loss without the fix: a connection that was already open answered from its cache, and programs that are killed reset no log.
+**Wrong guesses.** At first every lock was judged, whatever its user. `users_store_on_a_full_cluster.py` then failed, since one process there acts for two users. Another user's lock now counts only if a look has already tied the authors to it.
+The first forms of two scripts showed no loss without the fix: a connection that was already open answered from its cache, and programs that are killed reset no log.
 N720's first script then showed a false loss with the fix. SQLite had rolled back at the first error, so the script's later `delete` was a transaction of its own, and rightly succeeded.
 
 **Cost.**
 - A file with unsaved writes takes one more note for each thread that has written it, and each batch writes those notes. That has not been timed.
-- After a loss, the machine's locks and locked files wait for one look at the authors.
+- After a loss, the authors' users' locks and locked files wait for one look at the authors.
 - A job that loses any writes, even to its log, cannot write a file that it has locked until it has locked it anew. Its own WAL, LMDB or Berkeley DB database gives `ENOLCK` until its programs have left.
 - An author that cannot be seen counts for all the locks of its user. That is a thread that has ended, and any writer at the first start after 40c8c4e3, which kept no such notes. It is also a mapping's owner, if the crash took a write-back that the node had read.
 

@@ -1,11 +1,21 @@
 """What the cases of databases whose node crashes share."""
 
+import contextlib
+
 from mounts import Program
+
+
+class Mortal(Program):
+    """The crash may cost its shared memory stores, and so end it with `SIGBUS`. It then answers that it has ended."""
+
+    def begin(self, line):
+        with contextlib.suppress(BrokenPipeError):
+            super().begin(line)
 
 
 def sqlite(path):
     """A program in which `sql(text)` gives the rows, or the error."""
-    program = Program()
+    program = Mortal()
     program(f"""import sqlite3
 db = sqlite3.connect({path!r}, isolation_level=None)
 def sql(text):

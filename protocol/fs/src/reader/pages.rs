@@ -62,6 +62,10 @@ impl Reader {
     pub async fn fill_pages(&self, handle: Handle, offset: u64, len: usize) -> Result<Rope> {
         let opened = self.files.opened(handle)?;
         let file = opened.file();
+        if opened.unjudged_losses.get() > 0 {
+            file.changed.wait_until(|| opened.unjudged_losses.get() == 0).await;
+            opened.check()?;
+        }
         self.session.acquire_map(file).await?;
         // Every mapping of the file shows these pages, whoever has asked for them.
         for opened in self.files.handles_of(file) {

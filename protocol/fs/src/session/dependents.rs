@@ -2,17 +2,18 @@
 //!
 //! A file with an exclusive lock follows its journal, and is saved before that journal is ended (`writer/journals.rs`). A
 //! database's shared memory follows the database (`locks/shared_memory.rs`). Only the locks for which the writes' authors
-//! [act](super::lineages) are concerned. To find those takes a look at the authors, and until then every locked file here is
-//! in doubt: it is not committed, and its locks do not change.
+//! [act](super::lineages) are concerned. To find those takes a look at the authors, and until then their users' locked files
+//! are in doubt: they are not committed, and their locks do not change.
 
 use std::collections::BTreeSet;
 use std::rc::Rc;
 
+use futures::future::join_all;
 use larkfs_meta::{LockOwner, Refusal};
 
 use super::{Look, Session};
-use crate::Error;
-use crate::files::{File, Halt, Holding, Sharer, Sharing, User};
+use crate::files::{File, Halt, Holding, OpenFile, Sharer, Sharing, User};
+use crate::{Access, Error, Lineage};
 
 type Suspect = (Rc<File>, LockOwner, Holding);
 
@@ -34,41 +35,86 @@ impl Session {
         }
         self.note_halts(file);
 
-        let mut locked = self.0.files.all();
-        locked.retain(|it| !authors.is_empty() && it.ino != file.ino && !it.locks.borrow().is_empty());
-        let mut suspects = Vec::new();
-        for file in &locked {
-            file.locks.borrow_mut().unjudged_losses += 1;
-            self.note_change_of_locks(file);
-            suspects.extend(file.locks.borrow().all().map(|(owner, it)| (file.clone(), owner, it.clone())));
+        let (mut locked, mut suspects) = (Vec::new(), Vec::new());
+        for other in self.0.files.all().into_iter().filter(|it| it.ino != file.ino) {
+            // Another user's lock counts only if the authors are known to act for it already.
+            let is_suspect =
+                |it: &Holding| it.user.is_among(authors) || self.any_acts_for(authors, &other, it);
+            let (locks, earlier) = (other.locks.borrow(), suspects.len());
+            suspects.extend(
+                locks
+                    .all()
+                    .filter(|it| is_suspect(it.1))
+                    .map(|(owner, it)| (other.clone(), owner, it.clone())),
+            );
+            drop(locks);
+            if suspects.len() > earlier {
+                other.locks.borrow_mut().unjudged_losses += 1;
+                self.note_change_of_locks(&other);
+                locked.push(other);
+            }
         }
-        if !locked.is_empty() {
-            self.host().spawn(self.clone().judge_loss(locked, suspects, error, authors.clone()));
+        if locked.is_empty() {
+            return;
         }
+        let mut readers = self.0.files.handles_of(file);
+        let has_memory = locked.iter().any(|it| it.is_shared_memory());
+        readers.retain(|it| has_memory && it.access == Access::Read);
+        readers.iter().for_each(|it| it.unjudged_losses.update(|count| count + 1));
+        let (session, authors) = (self.clone(), authors.clone());
+        self.host().spawn(async move {
+            let spoilt = session.judge_loss(locked, suspects, error, authors).await;
+            session.judge_readers(&readers, &spoilt).await;
+        });
     }
 
+    /// LMDB's readers take no lock for a transaction. The spoilt memory would lead them to a version that is long outdated.
+    async fn judge_readers(&self, readers: &[Rc<OpenFile>], spoilt: &[Rc<File>]) {
+        let Some(file) = readers.first().map(|it| it.file()) else { return };
+        let mut members = BTreeSet::new();
+        for memory in spoilt {
+            for (_, holding) in memory.locks.borrow().all().filter(|(_, it)| it.is_in_database()) {
+                members.extend(holding.locks.iter().map(|lock| (lock.pid, holding.user)));
+            }
+        }
+        let looks =
+            join_all(members.iter().map(|&(pid, _)| self.0.kernel.lineage(pid, vec![file.ino]))).await;
+        for opened in readers {
+            let is_its = |((_, user), lineage): (&(u32, User), &Option<Lineage>)| match lineage {
+                Some(it) if it.handles.contains(&opened.handle) => true,
+                Some(it) if it.is_whole => false,
+                _ => opened.user.is_some_and(|it| it.counts_as(*user)),
+            };
+            if members.iter().zip(&looks).any(is_its) {
+                opened.set_failure(Some(Error::WritesLost));
+            }
+            opened.unjudged_losses.update(|count| count - 1);
+        }
+        file.changed.notify();
+    }
+
+    /// Returns the shared memory that it has spoilt.
     async fn judge_loss(
-        self,
+        &self,
         locked: Vec<Rc<File>>,
         mut suspects: Vec<Suspect>,
         error: Error,
         authors: BTreeSet<User>,
-    ) {
+    ) -> Vec<Rc<File>> {
         // A crash can cost thousands of files, and one look at each author serves them all.
         let _turn = self.0.judging.take(1).await;
         // The node itself has taken a region's lock, so only a descriptor or a mapping can tie a program to it.
         suspects.iter_mut().filter(|it| it.2.is_on_region()).for_each(|it| it.2.locks.clear());
         let subjects = Vec::from_iter(suspects.iter().map(|(file, _, it)| (file.clone(), it.clone())));
         self.0.lineages.look_into(&authors, &subjects, Look::Recent).await;
-        for (file, owner, _) in suspects.iter().filter(|(file, _, it)| self.any_acts_for(&authors, file, it))
-        {
-            self.stop_dependent(file, *owner, error);
-        }
+        suspects.retain(|(file, _, it)| self.any_acts_for(&authors, file, it));
+        suspects.iter().for_each(|(file, owner, _)| self.stop_dependent(file, *owner, error));
         for file in locked {
             file.locks.borrow_mut().unjudged_losses -= 1;
             self.note_change_of_locks(&file);
             file.changed.notify();
         }
+        suspects.into_iter().map(|(file, ..)| file).filter(|it| it.is_shared_memory()).collect()
     }
 
     fn stop_dependent(&self, file: &File, owner: LockOwner, error: Error) {

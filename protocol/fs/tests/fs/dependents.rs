@@ -133,3 +133,29 @@ fn shared_memory_grants_no_lock_once_its_programs_have_lost_writes() {
     jobs[0].lose_writes(JOURNAL);
     assert_eq!(jobs.map(|it| it.lock(120..121, true)), [Err(Refusal::LocksFull.into()), Ok(())]);
 }
+
+#[test]
+fn a_reader_in_that_database_is_not_shown_the_file_that_has_lost_them() {
+    let (_world, ws) = cluster(4, 5);
+    let writer = Job::start(&ws, JOB, vec![0; 32 << 10].into());
+    let [memory, rows] = writer.files;
+    let open = |pid: u32, is_member: bool| {
+        let handle = ws[4].run(async move |fs| {
+            let fs = fs.as_user(USER).in_thread(pid);
+            if is_member {
+                let owner = LockOwner { family: LockFamily::Fcntl, id: pid.into() };
+                let presence = Lock { owner, range: 128..129, exclusive: false, pid };
+                fs.lock(fs.open(memory, Access::ReadWrite).await.unwrap(), presence, false).await.unwrap();
+            }
+            fs.open(rows, Access::Read).await.unwrap()
+        });
+        let lineage = Lineage { processes: vec![pid], handles: vec![handle], is_whole: true };
+        ws[4].kernel.lineages.borrow_mut().insert(pid, lineage);
+        handle
+    };
+    let readers = [open(JOB + 1, true), open(OTHER_JOB, false)];
+    writer.lock(128..129, false).and(writer.write(JOURNAL)).unwrap();
+    writer.lose_writes(JOURNAL);
+    let fill = |handle| ws[4].run(async move |fs| fs.fill_pages(handle, 0, 4).await.map(drop));
+    assert_eq!(readers.map(fill), [Err(Error::WritesLost), Ok(())]);
+}
