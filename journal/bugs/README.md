@@ -20,6 +20,7 @@ The *first audit of the code* is the [hostile reading of `d214d2e`](../open-bugs
 - [L11](L11-written-pages-undo-saves.md): A page that was written back undid other saves.
 - [L12](L12-stores-left-behind.md): Unlocking, renaming and exiting left stores behind.
 - [N720, N722, N724, N725](N720-N722-N724-N725-what-follows-dropped-writes.md): A crash dropped writes, and a database went on as if they had been saved.
+- [N800](N800-lmdbs-reader-went-back.md): After a crash, a reader of LMDB saw less than had been synced.
 - [L13](L13-zeroes-are-saved.md): Zeroes were saved after a `read` into a mapping, and over an append.
 - [L14](L14-dirty-pages-of-a-paused-node.md): A paused node's dirty pages stayed readable and writable.
 - [L15](L15-a-directory-that-is-gone.md): A node wrote into a disk that was mounted over it, and into files that were deleted.
@@ -199,6 +200,9 @@ The *first audit of the code* is the [hostile reading of `d214d2e`](../open-bugs
 - [K12](K12-old-answers-on-an-absent-node.md): Old answers on an absent node.
 - [K13](K13-an-inode-number-is-used-twice.md): An inode number can be used twice.
 - [K14](K14-inode-numbers-passed-2-53.md): Inode numbers passed 2^53.
+- [N712](N712-a-manager-that-reads-slowly.md): A manager whose disk is slow to read stalls other machines.
+- [N714](N714-a-snapshot-on-full-disks.md): Each start of the whole cluster takes a scheduled snapshot on full disks.
+- [N716](N716-reordered-packets-of-one-machine.md): One machine whose packets are late and reordered stalls the others.
 - [K15](K15-sendfile-gave-zeroes.md): Sendfile gave zeroes.
 - [K16](K16-lseek-gave-an-inflated-size.md): Lseek gave an inflated size.
 - [K17](K17-a-copy-stopped-at-the-old-end.md): A copy stopped at the old end.
@@ -440,6 +444,8 @@ The *first audit of the code* is the [hostile reading of `d214d2e`](../open-bugs
 - [N200](N200-a-replaced-keeper-took-a-call.md): A replaced keeper took a call at the bar.
 - [N158](N158-an-interruption-overtook-its-request.md): An interruption overtook its request.
 - [N264](N264-a-dropped-node-exits.md): A node exits when its disk comes back.
+- [N710, N711, N715](N710-N711-N715-one-bad-sector.md): One bad sector quarantined a store, or ended its node.
+- [N713](N713-a-quota-ended-the-node.md): A disk quota ended the node.
 - [W49](W49-syncfs-saves-nothing.md): `sync` and `syncfs` succeed and save nothing.
 - [W50](W50-a-stopped-mount-seemed-empty.md): A stopped node's mount point seemed empty.
 - [W53](W53-a-mapping-beside-a-write.md): A mapping fell short of a size that had been shown.

@@ -189,6 +189,10 @@ impl SimulatedDisk {
         lock(&self.state).hidden_damage.push((name.to_owned(), offset, damage));
     }
 
+    pub fn has_bad_sector(&self) -> bool {
+        !lock(&self.state).bad_sectors.is_empty()
+    }
+
     pub fn has_damage_beneath_cache(&self) -> bool {
         !lock(&self.state).hidden_damage.is_empty()
     }
@@ -401,6 +405,12 @@ impl File for Opened {
 
     fn write_at(&self, mut offset: u64, pieces: &[&[u8]]) -> io::Result<()> {
         let (mut state, start) = (self.disk.to_change()?, offset);
+        // The kernel first reads the rest of a page that is written in part.
+        let end = start + pieces.iter().map(|piece| piece.len() as u64).sum::<u64>();
+        let splits = |at: u64| [start, end].iter().any(|it| (at + 1..at + SECTOR_BYTES).contains(it));
+        if state.bad_sectors.iter().any(|(name, at)| *name == self.name && splits(*at)) {
+            return Err(io::Error::other("simulated bad sector"));
+        }
         for piece in pieces {
             state.roll(&self.name, |faults| faults.write_errors)?;
             if state.capacity_bytes < CAPACITY_BYTES {

@@ -106,3 +106,26 @@ pub fn read_with_retries(file: &dyn File, offset: u64, buffer: &mut [u8]) -> io:
     (1..READ_TRIES)
         .fold(file.read_at(offset, buffer), |last, _| last.or_else(|_| file.read_at(offset, buffer)))
 }
+
+/// Before Linux writes a part of a page that it has not cached, it reads the rest. So only a write of the whole page succeeds
+/// over a bad sector, and makes the disk replace it.
+pub const PAGE_BYTES: usize = 4096;
+
+/// Writes `bytes` at `offset`. `before` is what their first page has in front of them, and their last has nothing of value
+/// behind them. So if a bad sector is in the way, it can be written over whole.
+pub fn write_over_bad_sectors(file: &dyn File, offset: u64, before: &[u8], bytes: &[u8]) -> io::Result<()> {
+    match file.write_at(offset, &[bytes]) {
+        Err(error) if !is_full(&error) => {
+            let (start, end) = (offset - before.len() as u64, offset + bytes.len() as u64);
+            let mut pages = [before, bytes].concat();
+            pages.resize((end.next_multiple_of(PAGE_BYTES as u64) - start) as usize, 0);
+            file.write_at(start, &[&pages])
+        }
+        written => written,
+    }
+}
+
+/// Replaces what a small file begins with. Its reader must not mind zeros after that.
+pub fn overwrite(file: &dyn File, bytes: &[u8]) -> io::Result<()> {
+    write_over_bad_sectors(file, 0, &[], bytes)
+}

@@ -10,7 +10,7 @@ use std::time::Duration;
 
 use larkfs_base::{GroupId, SegmentId, codec};
 use larkfs_host::Lane;
-use larkfs_host::disk::Disk;
+use larkfs_host::disk::{Disk, overwrite};
 use larkfs_stripe::Fragment;
 
 use crate::Repair;
@@ -81,7 +81,7 @@ fn load_position(disk: &dyn Disk) -> Option<Position> {
 fn save_position(disk: &dyn Disk, position: Position) -> io::Result<()> {
     let (file, mut bytes) = (disk.open(POSITION_FILE)?, codec::encode(&position));
     bytes.resize(POSITION_FILE_BYTES, 0);
-    file.write_at(0, &[&bytes])?;
+    overwrite(&*file, &bytes)?;
     file.sync()?;
     disk.sync_names()
 }

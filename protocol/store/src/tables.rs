@@ -3,7 +3,7 @@
 //! A running store otherwise never reads its tables. Damage there would stay hidden until the next start, and would
 //! then cost every fragment that the damaged cells list, perhaps just when other nodes are down.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::io;
 use std::ops::Range;
 
@@ -32,7 +32,22 @@ impl Store {
         }
         // A cell that a batch was about to write looked damaged too, so the table is read again between two batches.
         let _no_batch_meanwhile = self.0.queue.turn.take(1).await;
-        let sectors = self.damaged_sectors(zone).await;
+        self.write_sectors_anew(self.damaged_sectors(zone).await).await;
+    }
+
+    /// For a batch that has failed, and still has the turn. No cell of an unreadable sector can be written by itself.
+    pub(crate) async fn mend_sectors_of(&self, cells: impl Iterator<Item = u32>) {
+        let mut sectors = BTreeSet::from_iter(cells.map(|cell| cell - cell % CELLS_PER_SECTOR));
+        let file = self.0.file.clone();
+        let unreadable = move || {
+            sectors.retain(|&first| blank_cells(&*file, cells_from(first)).is_err());
+            Vec::from_iter(sectors)
+        };
+        self.write_sectors_anew(self.0.view.host().blocking(Lane::FragmentWrite, unreadable).await).await;
+    }
+
+    /// Each is given by its first cell. No batch may run meanwhile.
+    async fn write_sectors_anew(&self, sectors: Vec<u32>) {
         if sectors.is_empty() {
             return;
         }
@@ -47,11 +62,11 @@ impl Store {
         };
         match host.blocking(Lane::FragmentWrite, write).await {
             Ok(()) => {
-                tracing::warn!(zone, sectors = sectors.len(), "mended a damaged table of fragments");
+                tracing::warn!(sectors = sectors.len(), "mended a damaged table of fragments");
                 host.meters().add("store_table_sectors_mended", sectors.len() as u64);
             }
             Err(error) => {
-                tracing::warn!(zone, %error, "cannot mend a damaged table of fragments");
+                tracing::warn!(%error, "cannot mend a damaged table of fragments");
                 host.meters().add(disk::ERRORS_METER, u64::from(!disk::is_full(&error)));
             }
         }

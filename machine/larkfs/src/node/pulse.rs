@@ -9,7 +9,7 @@ use std::thread;
 use std::time::{Duration, SystemTime, UNIX_EPOCH};
 
 use anyhow::anyhow;
-use larkfs_host::disk::{Disk, File};
+use larkfs_host::disk::{Disk, File, overwrite};
 use larkfs_runtime::DataDirectory;
 
 use super::inbox::{News, Post};
@@ -41,7 +41,7 @@ pub fn start(disk: Arc<DataDirectory>, post: Post) -> io::Result<()> {
 
 fn beat(file: &dyn File) -> Option<Beat> {
     let now = SystemTime::now().duration_since(UNIX_EPOCH).unwrap_or_default().as_nanos().to_le_bytes();
-    file.write_at(0, &[&now]).ok().map(|()| now)
+    overwrite(file, &now).ok().map(|()| now)
 }
 
 /// A sick disk may have dropped the last beat too. The sync tells of that.

@@ -44,10 +44,12 @@ pub enum Phase {
 }
 
 impl Identity {
-    /// `None` for an empty directory. It changes nothing, except to shut out a release that this one no longer speaks to.
+    /// `None` for an empty directory. It changes nothing, except to mend a bad sector, and to shut out a release that this
+    /// one no longer speaks to.
     pub async fn read(host: &Host) -> Result<Option<Identity>, JoinError> {
         let disk = host.machine().disk();
-        let found = host.blocking(Lane::Upkeep, move || Identity::read_from(&*disk)).await?;
+        let read = move || Identity::read_from(&*disk).inspect(|_| _ = RawIdentity::mend(&*disk));
+        let found = host.blocking(Lane::Upkeep, read).await?;
         let Some((identity, format)) = found else { return Ok(None) };
         if format.level() < Level::OLDEST_SPOKEN {
             identity.write(host).await?;
@@ -110,6 +112,16 @@ impl RawIdentity {
             reads.into_iter().collect::<io::Result<()>>()?;
         }
         found.map(Some).ok_or(JoinError::IdentityLost)
+    }
+
+    /// Writes the file anew if one of its two copies cannot be read. A failure costs nothing until the other goes too.
+    fn mend(disk: &dyn Disk) -> Result<(), JoinError> {
+        let Some(raw) = RawIdentity::read(disk)? else { return Ok(()) };
+        let mut both = vec![0; 2 * raw.record().len()];
+        match read_with_retries(&*disk.open(FILE)?, 0, &mut both) {
+            Err(error) if error.kind() != io::ErrorKind::UnexpectedEof => Ok(raw.write(disk)?),
+            _ => Ok(()),
+        }
     }
 
     /// Durable when it returns.

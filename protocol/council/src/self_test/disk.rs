@@ -105,6 +105,6 @@ async fn write_when_idle(host: Host) {
 
 fn write_test_file(disk: &dyn Disk) -> io::Result<()> {
     let file = disk.open(TEST_FILE)?;
-    file.write_at(0, &[b"larkfs writes this file to test the disk\n"])?;
+    disk::overwrite(&*file, b"larkfs writes this file to test the disk\n")?;
     file.sync()
 }

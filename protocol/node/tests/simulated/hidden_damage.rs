@@ -23,6 +23,24 @@ fn the_scrub_has_a_fragment_mended_that_is_sound_only_in_the_page_cache() {
     }
 }
 
+/// These are not in the page cache either. Each file is written from time to time, or else read at a start.
+#[test]
+fn a_bad_sector_in_a_small_file_is_mended() {
+    let studio = Studio::up(1, 3);
+    studio.save(0, "scene", 2 * MIB);
+    studio.run_for(seconds(30.0));
+    for file in ["self-test", "raft.header", "identity"] {
+        studio.kill(2);
+        let disk = studio.computers[2].disk();
+        assert!(disk.size_of(file) > 0, "there is no {file}");
+        disk.spoil_sector(file, 0);
+        studio.finish(studio.start(2, studio.through(0))).unwrap();
+        assert!(studio.run_until(seconds(60.0), || !disk.has_bad_sector()), "{file} is still unreadable");
+        studio.wait_until_ok(0, seconds(60.0));
+    }
+    assert_eq!(studio.count("disk_errors"), 0);
+}
+
 #[test]
 fn the_scrub_mends_metadata_that_is_sound_only_in_the_page_cache() {
     let places = [

@@ -117,7 +117,7 @@ pub fn read_sound(files: [&[u8]; 2], first: u64) -> Result<(Vec<Vec<u8>>, Option
     Ok((payloads, damage))
 }
 
-type Sector = [u8; SECTOR_BYTES];
+pub type Sector = [u8; SECTOR_BYTES];
 
 #[derive(Clone, Copy, PartialEq)]
 struct Label {

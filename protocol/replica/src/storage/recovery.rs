@@ -7,7 +7,7 @@ use std::io;
 use std::sync::Arc;
 
 use larkfs_base::codec::{self, Malformed};
-use larkfs_host::disk::{COPY_MARK, Disk, FRAGMENTS, File, Provenance};
+use larkfs_host::disk::{COPY_MARK, Disk, FRAGMENTS, File, Provenance, overwrite};
 
 use super::database::{Checkpoint, Database, Loaded, Summary};
 use super::log::Record;
@@ -125,7 +125,11 @@ pub fn read_log(
 pub fn keep_spare_header(disk: &dyn Disk, database: &Database) {
     let _or_at_the_next_checkpoint = disk.open(SPARE_HEADER).and_then(|file| {
         let is_new = file.size()? == 0;
-        file.write_at(0, &[&database.header()])?;
+        overwrite(&*file, &database.header())?;
+        // A spare of any other length is not used.
+        if file.size()? > frames::SECTOR_BYTES as u64 {
+            file.set_size(frames::SECTOR_BYTES as u64)?;
+        }
         file.sync()?;
         if is_new { disk.sync_names() } else { Ok(()) }
     });

@@ -9,9 +9,9 @@ use std::time::Duration;
 
 use larkfs_base::Bytes;
 use larkfs_host::Lane;
-use larkfs_host::disk::File;
+use larkfs_host::disk::{File, PAGE_BYTES, read_with_retries, write_over_bad_sectors};
 
-use super::frames::{self, SECTOR_BYTES};
+use super::frames::{self, SECTOR_BYTES, Sector};
 use super::pages::write_anew;
 use super::{SharedLog, Store};
 
@@ -21,6 +21,9 @@ const PERIOD_MAX: Duration = Duration::from_secs(4 * 3600);
 const FIRST_PAUSE_MAX: Duration = Duration::from_secs(600);
 const PAIRS_PER_STEP: usize = 2048;
 const SECTORS_PER_STEP: u64 = 2048;
+const SECTORS_PER_PAGE: usize = PAGE_BYTES / SECTOR_BYTES;
+/// Stands for a sector that neither the device nor the page cache has. It fails its checksum.
+const UNREADABLE: Sector = [u8::MAX; SECTOR_BYTES];
 const STEP_PAUSE: Duration = Duration::from_millis(20);
 
 impl Store {
@@ -46,10 +49,10 @@ impl Store {
     async fn scrub_log(&self, file: &Arc<dyn File>) -> io::Result<()> {
         for first in (0..).step_by(SECTORS_PER_STEP as usize) {
             let read = file.clone();
-            let find = move || damaged_sectors(&read, first, SECTORS_PER_STEP);
+            let find = move || damaged_pages(&read, first, SECTORS_PER_STEP);
             let Some(damaged) = self.on_log_files(find).await? else { break };
             if !damaged.is_empty() {
-                tracing::warn!(sectors = damaged.len(), "the metadata log was damaged, and is being mended");
+                tracing::warn!(pages = damaged.len(), "the metadata log was damaged, and is being mended");
                 self.flush().await;
                 let file = file.clone();
                 self.on_log_files(move || blank(&file, &damaged)).await?;
@@ -89,28 +92,46 @@ impl Store {
     }
 }
 
-/// Among `count` from `first` on. `None` past the end of the file. What the device cannot read is mended if it is cached.
-fn damaged_sectors(file: &Arc<dyn File>, first: u64, count: u64) -> io::Result<Option<Vec<u64>>> {
+/// At most `count`, from the start of a page on. What the device cannot read is mended if it is cached.
+fn read_sectors(file: &Arc<dyn File>, first: u64, count: u64) -> io::Result<Vec<Sector>> {
     let count = count.min((file.size()? / SECTOR_BYTES as u64).saturating_sub(first));
-    if count == 0 {
-        return Ok(None);
-    }
     let mut sectors = vec![[0; SECTOR_BYTES]; count as usize];
-    let (offset, bytes) = (first * SECTOR_BYTES as u64, sectors.as_flattened_mut());
-    if file.clone().past_cache().read_at(offset, bytes).is_err() {
-        write_anew(&**file, offset, bytes.len())?;
-        file.read_at(offset, bytes)?;
+    let (device, start) = (file.clone().past_cache(), first * SECTOR_BYTES as u64);
+    if count == 0 || device.read_at(start, sectors.as_flattened_mut()).is_ok() {
+        return Ok(sectors);
     }
-    let damaged = (first..).zip(&sectors).filter(|&(index, sector)| !frames::is_sound(index, sector));
-    Ok(Some(damaged.map(|(index, _)| index).collect()))
+    for (offset, page) in (start..).step_by(PAGE_BYTES).zip(sectors.chunks_mut(SECTORS_PER_PAGE)) {
+        let bytes = page.as_flattened_mut();
+        if device.read_at(offset, bytes).is_err() {
+            match read_with_retries(&**file, offset, bytes) {
+                Ok(()) => write_anew(&**file, offset, bytes.len())?,
+                Err(_) => page.fill(UNREADABLE),
+            }
+        }
+    }
+    Ok(sectors)
 }
 
-/// Spares those that a new frame has been written over since.
-fn blank(file: &Arc<dyn File>, sectors: &[u64]) -> io::Result<()> {
-    for &index in sectors {
-        if damaged_sectors(file, index, 1)?.is_some_and(|damaged| !damaged.is_empty()) {
-            let sector = if index == 0 { frames::header() } else { [0; SECTOR_BYTES] };
-            file.write_at(index * SECTOR_BYTES as u64, &[&sector])?;
+/// Returns the first sector of each. `None` past the end of the file.
+fn damaged_pages(file: &Arc<dyn File>, first: u64, count: u64) -> io::Result<Option<Vec<u64>>> {
+    let sectors = read_sectors(file, first, count)?;
+    let pages = (first..).step_by(SECTORS_PER_PAGE).zip(sectors.chunks(SECTORS_PER_PAGE));
+    let damaged =
+        pages.filter(|&(first, page)| !(first..).zip(page).all(|(at, it)| frames::is_sound(at, it)));
+    Ok((!sectors.is_empty()).then(|| damaged.map(|(first, _)| first).collect()))
+}
+
+/// Spares the sectors that are sound, such as those that a new frame has been written over since.
+fn blank(file: &Arc<dyn File>, pages: &[u64]) -> io::Result<()> {
+    for &first in pages {
+        let mut page = read_sectors(file, first, SECTORS_PER_PAGE as u64)?;
+        let mut is_damaged = false;
+        for (index, sector) in (first..).zip(&mut page).filter(|(index, it)| !frames::is_sound(*index, it)) {
+            *sector = if index == 0 { frames::header() } else { [0; SECTOR_BYTES] };
+            is_damaged = true;
+        }
+        if is_damaged {
+            write_over_bad_sectors(&**file, first * SECTOR_BYTES as u64, &[], page.as_flattened())?;
         }
     }
     file.sync()

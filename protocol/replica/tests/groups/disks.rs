@@ -194,6 +194,48 @@ fn an_unreadable_sector_is_damage() {
     }
 }
 
+const LOGS: [&str; 2] = ["raft.log.0", "raft.log.1"];
+
+#[test]
+fn a_frame_is_written_over_unreadable_sectors_and_keeps_the_frames_before_it() {
+    let mut cluster = Cluster::with_shard(1, 1);
+    let disk = cluster.computers[0].disk().clone();
+    let log = LOGS.into_iter().max_by_key(|name| disk.size_of(name)).unwrap();
+    // This frame begins in the first page, after those of the start, and ends in the second.
+    (0..2).for_each(|page| disk.spoil_sector(log, page * 4096));
+    cluster.write(SHARD, batch("first", [1; 3500]));
+    assert!(!disk.has_bad_sector());
+    disk.spoil_sector(log, 4096);
+    cluster.write(SHARD, batch("second", "value"));
+    assert!(!disk.has_bad_sector());
+
+    let rows = cluster.state(0, SHARD);
+    cluster.computers[0].lose_power();
+    cluster.restart(0);
+    cluster.write(SHARD, Batch::default());
+    assert_eq!(cluster.state(0, SHARD), rows);
+}
+
+#[test]
+fn the_scrub_mends_an_unreadable_sector_of_the_log() {
+    let mut cluster = Cluster::with_shard(1, 1);
+    cluster.on(0, |replicas| replicas.scrub_every(ms(1000)));
+    let disk = cluster.computers[0].disk().clone();
+    for (name, offset) in LOGS.into_iter().flat_map(|name| [(name, 0), (name, 4096)]) {
+        fill(&cluster, 1, 1);
+        let rows = cluster.state(0, SHARD);
+        disk.spoil_sector(name, offset);
+        cluster.wait(ms(60_000), || !disk.has_bad_sector() || cluster.computers[0].halted().is_some());
+        assert!(cluster.computers[0].halted().is_none(), "{name} at {offset}");
+        assert_eq!(cluster.state(0, SHARD), rows);
+    }
+    let rows = cluster.state(0, SHARD);
+    cluster.computers[0].lose_power();
+    cluster.restart(0);
+    cluster.write(SHARD, Batch::default());
+    assert_eq!(cluster.state(0, SHARD), rows);
+}
+
 /// The rows that are left take three steps to copy, and are changed on both sides of the copy's position meanwhile.
 #[test]
 fn the_database_gives_back_the_room_of_deleted_rows_through_writes_and_power_cuts() {
