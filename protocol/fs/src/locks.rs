@@ -343,6 +343,7 @@ impl Locks {
         }
         let mut saved = self.save_changes(user, file.ino, true).await;
         file.changed.wait_until(|| file.locks.borrow().unjudged_losses == 0).await;
+        self.mark_if_spoilt_region(file, owner).await;
         let _turn = file.lock_calls.take(1).await;
         self.session.sync_lease();
         if let Err(error @ (Error::NoSpace | Error::TooFewNodes)) = saved

@@ -37,6 +37,8 @@ pub enum Note {
     Author { ino: Ino, uid: u32, thread: u32, is_mapper: bool },
     /// Nothing has to follow the file's unsaved writes, or all that has to has been stopped.
     NoAuthor { ino: Ino },
+    /// The thread for which this owner holds a [region's lock](larkfs_meta::Lock::on_region).
+    Joiner { ino: Ino, owner: LockOwner, thread: u32 },
 }
 
 /// The notes about one thing. They are erased when this is dropped.

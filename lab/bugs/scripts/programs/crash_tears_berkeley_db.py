@@ -36,7 +36,9 @@ def case(cluster):
     start_again(cluster, 0)
     if "later" in sys.argv:
         end(first)
-        time.sleep(3)
+        # A region's lock is an `flock`, and goes a moment after its program.
+        probe = f"with open('{here}/__db.001') as region: fcntl.flock(region, fcntl.LOCK_EX)"
+        assert cluster.wait(lambda: second(probe) is None), "the region's lock has not gone"
     work = f"exec({OPEN.format(here, 0)!r}); seen = takes().count(b'2'); put(b'2', [0]); env.txn_checkpoint()"
     ended = second(f"try: {work}\nexcept Exception as error: seen = str(error)")
     print(f"of {KEYS} keys with take 2, a new program sees:", ended or second("seen"))

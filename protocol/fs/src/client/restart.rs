@@ -85,6 +85,10 @@ impl Client {
                     let mapped = is_mapper.then_some(ino);
                     authors.entry(ino).or_default().insert(User { uid, thread, mapped });
                 }
+                Note::Joiner { ino, owner, thread } => {
+                    let Some(file) = files.file(ino) else { continue };
+                    file.locks.borrow_mut().of_mut(owner).into_iter().for_each(|it| it.user.thread = thread);
+                }
                 Note::NoAuthor { ino } => _ = authors.entry(ino).or_default(),
             }
         }

@@ -177,7 +177,9 @@ impl HeldLocks {
             let has_dropped_writes = has_dropped_writes || is_suspect;
             let halted = Note::Halted { ino, owner, stops_all: holding.halt() == Halt::AllChanges };
             let halted = (is_suspect || holding.halt() != Halt::No).then_some(halted);
-            halted.into_iter().chain(holding.locks.iter().map(move |lock| {
+            let joiner =
+                holding.is_on_region().then_some(Note::Joiner { ino, owner, thread: holding.user.thread });
+            halted.into_iter().chain(joiner).chain(holding.locks.iter().map(move |lock| {
                 let (is_shared, range, pid) = (!lock.exclusive, (lock.range.start, lock.range.end), lock.pid);
                 Note::Lock {
                     ino,

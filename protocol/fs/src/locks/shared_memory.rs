@@ -13,6 +13,9 @@
 //! file. The holder of a mutex in that memory would otherwise die without waking those who wait for it, and they would keep the
 //! database from everybody. If its programs' other writes are dropped, the memory may be ahead of the database, and so grants no
 //! further lock until its programs have left. If stores are dropped after all, its pages are not filled again either.
+//!
+//! Berkeley DB's first program trusts the regions that it finds, unless it runs a recovery, which makes new ones. So a spoilt
+//! region is marked as having lost writes when its last program leaves, and a marked one is refused.
 
 use std::ops::Range;
 
@@ -21,7 +24,7 @@ use larkfs_meta::{Lock, LockOwner, Refusal};
 use super::Locks;
 use crate::files::{File, OpenFile, SQLITE_PRESENCE_BYTE, Sharer, Sharing, is_of_presence};
 use crate::reader::Versions;
-use crate::{Handle, Result};
+use crate::{Error, Handle, Result};
 
 /// SQLite's `-shm` file has this many bytes while its first user sets it up, and then grows by whole blocks.
 const SQLITE_NEW_INDEX_BYTES: u64 = 3;
@@ -99,6 +102,26 @@ impl Locks {
         self.session.host().meters().add("client_databases_refused", 1);
         tracing::debug!(ino = %file.ino, "a database that shares memory is or just was in use on another machine, or has lost stores");
         Err(Refusal::LocksFull.into())
+    }
+
+    /// For a handle that has just joined a region.
+    pub async fn check_region_is_whole(&self, handle: Handle) -> Result<()> {
+        let file = self.files.opened(handle)?.file().clone();
+        let is_first = file.locks.borrow().all().all(|(_, it)| it.handle == handle);
+        if is_first && self.writer.gather_writes(file.ino).await?.is_some() {
+            tracing::warn!(ino = %file.ino, "an environment of Berkeley DB may have lost writes, and needs a recovery");
+            return Err(Refusal::LocksFull.into());
+        }
+        Ok(())
+    }
+
+    /// Before `owner` gives up its locks. While any program is in, its next store would take the mark away.
+    pub(super) async fn mark_if_spoilt_region(&self, file: &File, owner: LockOwner) {
+        let is_last = file.locks.borrow().all().all(|(holder, it)| holder == owner && it.is_on_region());
+        if is_last && file.sharing.get() == Sharing::Spoilt {
+            self.writer.lose_stores(file, Error::WritesLost);
+            file.await_loss_told().await;
+        }
     }
 
     async fn may_join(&self, file: &File, lock: &Lock, found: Option<Sharer>) -> Result<bool> {

@@ -9,6 +9,7 @@ use std::collections::BTreeSet;
 use std::rc::Rc;
 
 use futures::future::join_all;
+use larkfs_base::Ino;
 use larkfs_meta::{LockOwner, Refusal};
 
 use super::{Look, Session};
@@ -16,6 +17,10 @@ use crate::files::{File, Halt, Holding, OpenFile, Sharer, Sharing, User};
 use crate::{Access, Error, Lineage};
 
 type Suspect = (Rc<File>, LockOwner, Holding);
+
+fn shows_all_handles(lineage: &Lineage, ino: Ino) -> bool {
+    lineage.is_whole && !lineage.has_failed && !lineage.untold.contains(&ino)
+}
 
 impl Session {
     /// The writes that `authors` have made to `file` are gone.
@@ -61,9 +66,9 @@ impl Session {
         let has_memory = locked.iter().any(|it| it.is_shared_memory());
         readers.retain(|it| has_memory && it.access == Access::Read);
         readers.iter().for_each(|it| it.unjudged_losses.update(|count| count + 1));
-        let (session, authors) = (self.clone(), authors.clone());
+        let (session, lost, authors) = (self.clone(), file.ino, authors.clone());
         self.host().spawn(async move {
-            let spoilt = session.judge_loss(locked, suspects, error, authors).await;
+            let spoilt = session.judge_loss(lost, locked, suspects, error, authors).await;
             session.judge_readers(&readers, &spoilt).await;
         });
     }
@@ -82,7 +87,7 @@ impl Session {
         for opened in readers {
             let is_its = |((_, user), lineage): (&(u32, User), &Option<Lineage>)| match lineage {
                 Some(it) if it.handles.contains(&opened.handle) => true,
-                Some(it) if it.is_whole => false,
+                Some(it) if shows_all_handles(it, file.ino) => false,
                 _ => opened.user.is_some_and(|it| it.counts_as(*user)),
             };
             if members.iter().zip(&looks).any(is_its) {
@@ -96,6 +101,7 @@ impl Session {
     /// Returns the shared memory that it has spoilt.
     async fn judge_loss(
         &self,
+        lost: Ino,
         locked: Vec<Rc<File>>,
         mut suspects: Vec<Suspect>,
         error: Error,
@@ -103,25 +109,50 @@ impl Session {
     ) -> Vec<Rc<File>> {
         // A crash can cost thousands of files, and one look at each author serves them all.
         let _turn = self.0.judging.take(1).await;
-        // The node itself has taken a region's lock, so only a descriptor or a mapping can tie a program to it.
-        suspects.iter_mut().filter(|it| it.2.is_on_region()).for_each(|it| it.2.locks.clear());
+        // The node itself has taken a region's lock, for the thread that has opened it.
+        for (.., holding) in suspects.iter_mut().filter(|it| it.2.is_on_region()) {
+            holding.locks[0].pid = holding.user.thread;
+        }
         let subjects = Vec::from_iter(suspects.iter().map(|(file, _, it)| (file.clone(), it.clone())));
         self.0.lineages.look_into(&authors, &subjects, Look::Recent).await;
         suspects.retain(|(file, _, it)| self.any_acts_for(&authors, file, it));
-        suspects.iter().for_each(|(file, owner, _)| self.stop_dependent(file, *owner, error));
+        let follow = join_all(suspects.iter().map(|it| self.may_follow(it, lost, &authors))).await;
+        let mut spoilt = Vec::new();
+        for ((file, owner, _), follows) in suspects.into_iter().zip(follow) {
+            file.locks.borrow_mut().of_mut(owner).into_iter().for_each(|it| it.has_dropped_writes = true);
+            if follows && file.is_shared_memory() {
+                self.spoil(&file);
+                spoilt.push(file);
+            } else if follows {
+                self.halt(&file, owner, error);
+            }
+        }
         for file in locked {
             file.locks.borrow_mut().unjudged_losses -= 1;
             self.note_change_of_locks(&file);
             file.changed.notify();
         }
-        suspects.into_iter().map(|(file, ..)| file).filter(|it| it.is_shared_memory()).collect()
+        spoilt
     }
 
-    fn stop_dependent(&self, file: &File, owner: LockOwner, error: Error) {
-        file.locks.borrow_mut().of_mut(owner).into_iter().for_each(|it| it.has_dropped_writes = true);
-        if file.is_shared_memory() {
-            return self.spoil(file);
+    /// The loss itself often ends its author, who then counts for all the locks of its user. But an author that has left its
+    /// file open worked for this lock only if a taker has that file too. A mapping can be kept unseen.
+    async fn may_follow(&self, (file, _, holding): &Suspect, lost: Ino, authors: &BTreeSet<User>) -> bool {
+        let is_sure = |&it: &User| match self.0.lineages.verdict(it, file, holding) {
+            Some(acts) => acts,
+            None => it.mapped.is_some() && it.counts_as(holding.user),
+        };
+        let takers = BTreeSet::from_iter(holding.locks.iter().map(|it| it.pid));
+        if authors.iter().any(is_sure) {
+            return true;
         }
+        let looks = join_all(takers.into_iter().map(|pid| self.0.kernel.lineage(pid, vec![lost]))).await;
+        let handles = self.0.files.file(lost).map(|it| it.handles.borrow().clone()).unwrap_or_default();
+        let has_it = |it: &Lineage| it.handles.iter().any(|it| handles.contains(it));
+        looks.iter().any(|it| it.as_ref().is_none_or(|it| !shows_all_handles(it, lost) || has_it(it)))
+    }
+
+    fn halt(&self, file: &File, owner: LockOwner, error: Error) {
         // A lost lock has fenced its file already.
         let is_halted = |it: &mut Holding| !it.is_lost && it.raise_halt(Halt::ThisFile);
         if file.locks.borrow_mut().of_mut(owner).is_some_and(is_halted) {

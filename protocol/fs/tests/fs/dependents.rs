@@ -31,7 +31,8 @@ impl Job<'_> {
             ws[4].run(async move |fs| fs.as_user(USER).in_thread(pid).open(ino, Access::ReadWrite).await)
         };
         let handles = files.map(|ino| open(ino).unwrap());
-        let lineage = Lineage { processes: vec![pid], handles: handles.into(), is_whole: true };
+        let lineage =
+            Lineage { processes: vec![pid], handles: handles.into(), is_whole: true, ..Lineage::default() };
         ws[4].kernel.lineages.borrow_mut().insert(pid, lineage);
         Job { ws: &ws[4], pid, files, handles }
     }
@@ -149,7 +150,8 @@ fn a_reader_in_that_database_is_not_shown_the_file_that_has_lost_them() {
             }
             fs.open(rows, Access::Read).await.unwrap()
         });
-        let lineage = Lineage { processes: vec![pid], handles: vec![handle], is_whole: true };
+        let lineage =
+            Lineage { processes: vec![pid], handles: vec![handle], is_whole: true, ..Lineage::default() };
         ws[4].kernel.lineages.borrow_mut().insert(pid, lineage);
         handle
     };
@@ -158,4 +160,19 @@ fn a_reader_in_that_database_is_not_shown_the_file_that_has_lost_them() {
     writer.lose_writes(JOURNAL);
     let fill = |handle| ws[4].run(async move |fs| fs.fill_pages(handle, 0, 4).await.map(drop));
     assert_eq!(readers.map(fill), [Err(Error::WritesLost), Ok(())]);
+}
+
+#[test]
+fn writes_of_a_thread_that_has_ended_stop_only_the_job_that_has_their_file() {
+    const ENDED: u32 = 11;
+    let (world, ws) = cluster(5, 5);
+    let jobs = [JOB, OTHER_JOB].map(|pid| Job::start(&ws, pid, "old".into()));
+    jobs.iter().for_each(|it| it.lock(WHOLE, true).unwrap());
+    Job { pid: ENDED, ..jobs[0] }.write(JOURNAL).unwrap();
+    world.isolate(&ws[4].computer);
+    let rival = ws[1].open(jobs[0].files[JOURNAL], Access::Write);
+    ws[1].write(rival, Place::At(0), "own").and(ws[1].close(rival)).unwrap();
+    world.heal();
+    let_all_be_saved(&world);
+    assert_eq!(jobs.map(|it| it.write(FILE)), [Err(Error::LockLost), Ok(())]);
 }
