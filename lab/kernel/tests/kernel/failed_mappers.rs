@@ -83,21 +83,29 @@ fn a_new_job_brings_no_lost_write_back() {
     });
 }
 
+/// Its lock is on another file.
 #[test]
 fn the_holder_of_a_lost_lock_cannot_store_beside_a_healthy_descriptor() {
     at_each_step(|scene @ &Scene { world, here, there, path, .. }| {
-        let (_reader, holder) = begin(scene);
-        here.on(&holder, async |it| it.lock(Flock, 0..u64::MAX, true, true).await.unwrap());
+        let (_reader, lock_path) = (begin(scene).0, &*format!("{path}.lock").leak());
+        there.save(lock_path, []);
+        let (holder, _lock) = here.run_as(ARTIST + 1, async move |it| {
+            let lock = it.open(lock_path, flags(AccessMode::ReadOnly)).await.unwrap();
+            lock.lock(Flock, 0..u64::MAX, true, true).await.unwrap();
+            let file = it.open(path, flags(AccessMode::ReadWrite)).await.unwrap();
+            file.write(1, vec![9]).await.unwrap();
+            (Rc::new(file), lock)
+        });
         world.isolate(&here.computer);
         world.run_for(LEASE_ENDS);
-        let rival = there.open(path);
+        let rival = there.open(lock_path);
         there.on(&rival, async |it| it.lock(Flock, 0..u64::MAX, true, true).await.unwrap());
         world.heal();
         world.run_for(LEASE_ENDS);
+        assert!(!is_saved(scene, &holder), "the case is not set up");
         let other = open_as_artist(scene);
         here.on(&other, async |it| it.load(0, 1).await.unwrap());
         store(scene, &holder, 0);
-        assert!(!is_saved(scene, &holder));
         is_saved(scene, &other);
         assert_eq!(saved(scene)[0], 0, "it has changed the file");
     });

@@ -85,6 +85,13 @@ fn a_late_write_back_undoes_no_other_machines_store() {
         let (stop, called) = call();
         let stored = begin(here, &own, async |it| it.unmap().await);
         world.run_for(MOMENT);
+        // So the page can be copied before a truncation's request, and that copy be held back after its answer.
+        drop(stop);
+        let stop = scene.program.stop_after(0);
+        world.run_for(MOMENT);
+        // A fill is the sign that all older pages have gone.
+        let _loaded = begin(here, &own, async |it| it.load(PAGE as u64, 1).await);
+        world.run_for(MOMENT);
         let synced = begin(there, &other, async |it| it.fsync().await);
         scene.returns(&synced);
         drop(stop);
