@@ -29,3 +29,5 @@ The question makes that wait needless: a truncation matters only if there is a c
 | The question alone | 110 to 150 | 0.3 s |
 
 That is as on Linux 6.16.
+
+The scenarios of `stores.py`, `locks.py` and `resizes.py` then passed once each on 6.1 and on 6.12, with five nodes under emulation.

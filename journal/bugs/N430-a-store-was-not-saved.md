@@ -32,3 +32,16 @@ So the scenario's schedule does lead into N431's state, and the fix ends that. B
 That does not show that N431 was the cause, so the row stays. The sighting's own log is gone.
 
 Following up the marking of a page as unfilled found [N500](N500-N601-N677-bytes-of-writes-that-never-arrived.md), which the kernel of the sighting does not have.
+
+## A thousand aimed restarts
+[N605](N605-a-crash-amid-a-truncation-undid-a-store.md) has this symptom too. But it undoes the store of the machine that was *not* restarted, and the sighting's store was on the one that was. So it is not known to have been the cause either.
+
+`lab/bugs/searches/stores_through_restarts.py` has the sighting's four programs on two files, and storers that also truncate on ten more. Each reads its bytes on a third machine, after each save and before the next. Linux was 7.3.
+
+| Build | Restarts | Confirmed saves | Missing |
+|---|---|---|---|
+| Without N605's fix | 50 | 4,329 | 5, all like N605 |
+| With the fixes of N600 and N605 | 1,050 | 81,339 | 0 |
+
+A first form of it had the four programs on every file, and a fifth that truncated at random. It found nothing in 400 restarts with the fixes, but nor did it in 100 without them, so it shows little.
+The search loses no lock, as the sighting's node had, and its host was less loaded.

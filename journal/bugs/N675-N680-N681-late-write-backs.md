@@ -15,3 +15,4 @@ The project's model of Linux had no copies: a drop waited for the write-back on 
 **Fix.** The node asks the kernel whether any copy is left, and has no time limit. [The decision](../collecting-write-backs.md) has the options and the cost.
 
 **Tests.** `write_backs.rs` in `lab/kernel` stops a truncation, a `close` and an `fsync` at each step. The scenarios of `write_backs.py` run on 6.1 and 6.12 in `make test-long`. The model has no witnesses, so only those show N681.
+The model first showed N675 only when the machine filled another page before the late copy came. That ends the pin, so the copy is compared with the other machine's save. Which of the two ways the real kernels took was not traced.
