@@ -36,5 +36,7 @@ To leave the pages in sight instead would give old bytes with no error.
 - That step 1 was all. With it alone every program lost its stores, which led to step 2.
 - That a drop which has taken 1 ms is stuck. On a busy host some had only lost their core, each became 16 more, and the keeper ran out of threads over 16 dirty pages. A drop is now split only if `/proc` shows it asleep.
 
+While the keeper still ran out of threads so, one job died without a message after a cut, probably of `SIGBUS`. That was not traced, and has not come again in over 60 cuts.
+
 ## Tests
 `lab/kernel/tests/kernel/held_back.rs` has pauses, cuts and lost answers, with and without another machine's save. The keeper's part is in the scripts under N630 and N750 in `lab/bugs/cases`.
