@@ -14,5 +14,7 @@ The node's answer was right, but short, since it ended at the file's end. On a c
 The reasons for cached handles do not apply to such a program: its buffers were pinned anyway. Mapping the handle now drops the file's pages, for which appenders' handles already had a rule.
 The flag is not in the notes that a restart hands over, since those are a released layout. So a successor supposes that any handle that it inherits may drop pages.
 
+An independent record of clients' requests met the same bug in 40c8c4e3, beside another machine's saves, as N603. Its case is `direct_read_beside_another_machines_saves.py`, in which 134 of 5,075 reads were mixed with that release.
+
 ## What is left
 Linux fixes the kind of a handle at `open`. So the promise does not hold for a growing file if `O_DIRECT` was added by `fcntl`. Nor does it where a direct handle could not be mapped (before Linux 6.6), or where io_uring does not advance its position (L51).

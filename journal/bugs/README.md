@@ -455,6 +455,26 @@ The *first audit of the code* is the [hostile reading of `d214d2e`](../open-bugs
 - [N608](N608-a-named-file-was-reaped.md): A file that was saved by `O_TMPFILE` was deleted under its reader.
 - [N609](N609-copied-times-accepted-a-part.md): A writer's own `copystat` let an empty draft replace the good scene.
 - [N690, N691](N690-N691-a-long-queue-was-never-answered.md): A long queue at one file was never answered, and took gigabytes.
+- [N607](N607-a-lost-holder-reads-new-attributes.md): A lost lock's holder reads the next holder's extended attributes.
+- [N626, N683](N626-N683-a-loan-spoils-nice.md): `nice(5)` after small writes leaves a job at -5.
+- [N627, N628, N678, N679, N685](N627-N628-N678-N679-N685-a-read-ahead-outlives-close.md): A read ahead keeps a closed file in use.
+- [N631](N631-a-snapshots-directory-goes-stale.md): A directory of a snapshot gives `ESTALE` after a large listing.
+- [N660](N660-a-restart-beside-open-files.md): A restart beside 10,000 open files stalls the machine.
+- [N661](N661-an-exit-with-many-locks.md): An exit with 1,500 locks stalls the machine.
+- [N662](N662-a-restart-fills-managers.md): One job's restart makes other machines take gigabytes.
+- [N663](N663-getcwd-stays-old.md): `getcwd` stays old after a pause, if a `find` has passed.
+- [N664](N664-a-removed-directory-goes-stale.md): A removed working directory gives `ESTALE`, if a `find` has passed.
+- [N666](N666-a-pause-with-many-locks.md): After a pause with 5,000 locks, saves wait for a minute.
+- [N668](N668-a-restart-loses-a-lock.md): A restart gives 0, and has lost another user's lock.
+- [N669](N669-many-mappings-hang-a-machine.md): Stores in 7,000 mapped files and a pause hang the machine.
+- [N692](N692-an-unlock-wakes-every-waiter.md): A contested lock passes five times a second.
+- [N693, N695](N693-N695-a-save-in-place-is-sliced.md): Readers cut a save in place into slices of 5 ms.
+- [N694](N694-listing-a-busy-directory.md): Listing a busy directory is slow, and holds its writers up.
+- [N696](N696-status-is-degraded-under-load.md): Status says `degraded` under plain load.
+- [N700](N700-children-count-as-mappings.md): A reader's children hold up a later save.
+- [N702](N702-a-write-walks-all-handles.md): Each cached write walks all open handles.
+- [N723](N723-an-open-file-escapes-its-quota.md): After a restart, an open file escapes its quota.
+- [N726](N726-a-copy-is-refused-after-a-stop.md): `copy_file_range` gives `EPERM` after a clean stop and start.
 - [N705](N705-an-exited-mover-kept-its-turn.md): Renames waited for programs that had exited.
 - [N721](N721-an-exchanged-file-was-followed.md): Exchanging a file with a directory hung after another machine's restart.
 - [N810](N810-hiding-outlasted-the-margin.md): Hiding dirty pages took longer than a lapse's margin.
