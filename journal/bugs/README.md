@@ -220,6 +220,7 @@ The *first audit of the code* is the [hostile reading of `d214d2e`](../open-bugs
 - [N649](N649-small-files-keep-a-cluster-full.md): A cluster stayed full after its small files were deleted.
 - [N613 and N654](N613-N654-xfs-exceeds-the-capacity.md): A node on XFS exceeded its capacity.
 - [N770 and N771](N770-N771-two-tests-passed-by-luck.md): A copy counted a segment as missing that was still being written, and a steady writer overfilled the disks.
+- [N772](N772-save-gives-up-as-history-makes-way.md): A save gave up just as the history made way.
 - [K29](K29-old-rights-during-a-chmod.md): Old rights during a chmod.
 - [K30](K30-restored-directory-has-lost-its-quota.md): A restored directory has lost its quota.
 - [K31](K31-a-thread-keeps-a-lent-priority.md): A thread keeps a lent priority.

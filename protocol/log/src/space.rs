@@ -319,11 +319,10 @@ impl Log {
         let released_bytes = disks
             .withheld_bytes
             .saturating_sub((disks.usable_bytes as f64 * view.withheld_share()).ceil() as u64);
-        // What a restore holds comes free when that ends.
         self.may_garbage_be_hidden()
             || view.surplus_history_bytes() >= bytes as u64
             || released_bytes >= bytes as u64
-            || !map.catalog.head.held.is_empty()
+            || view.is_history_in_flux()
             || coming_bytes > needed_bytes.saturating_sub(disks.fillable_bytes()).max(least_bytes)
             || self.has_room_within(disks.fillable_bytes())
                 && (disks.unswept_bytes > 0

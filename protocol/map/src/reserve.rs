@@ -9,8 +9,8 @@ use larkfs_base::{Instant, Level};
 
 use crate::{HistorySpace, View};
 
-/// By then the shards have counted what a restore held as unpinned again.
-const RECOUNT_TIME: Duration = Duration::from_secs(3);
+/// By then the reports show what has followed from the end of a hold or from a drop, also on busy machines.
+const RECOUNT_TIME: Duration = Duration::from_secs(10);
 
 /// How much history no operator has pinned. The shards count what a restore holds as pinned, but that is still in the reserve.
 #[derive(Clone, Copy, Default)]
@@ -18,6 +18,7 @@ pub(crate) struct Unpinned {
     /// `None` until the first figures have been heard.
     bytes: Option<u64>,
     held_at: Option<Instant>,
+    shrunk_at: Option<Instant>,
 }
 
 impl Unpinned {
@@ -28,7 +29,12 @@ impl Unpinned {
             Some(_) => self.bytes.unwrap_or(all_bytes).clamp(history.scheduled_bytes, all_bytes),
             None => history.scheduled_bytes,
         };
-        Unpinned { bytes: Some(bytes), held_at }
+        let shrunk_at = self.bytes.is_some_and(|before| bytes < before).then_some(now).or(self.shrunk_at);
+        Unpinned { bytes: Some(bytes), held_at, shrunk_at }
+    }
+
+    fn is_in_flux(self, now: Instant) -> bool {
+        self.held_at.max(self.shrunk_at).is_some_and(|at| now - at < RECOUNT_TIME)
     }
 }
 
@@ -46,6 +52,12 @@ impl View {
 
     pub fn surplus_history_bytes(&self) -> u64 {
         self.cluster_history().scheduled_bytes.saturating_sub(self.history_reserve_bytes())
+    }
+
+    /// Whether room may be on its way out of the history, and in no report. What a restore has held is counted as pinned
+    /// for a while yet, and what has been dropped leaves the shards' figures before it leaves the disks.
+    pub fn is_history_in_flux(&self) -> bool {
+        !self.map().catalog.head.held.is_empty() || self.unpinned().is_in_flux(self.host().now())
     }
 
     /// The share of the disks that users cannot count on. An older store would not keep its part empty.
@@ -72,7 +84,7 @@ mod tests {
     fn what_a_restore_holds_stays_in_the_reserve_and_what_is_pinned_leaves_it() {
         let mut unpinned = Unpinned::default();
         let heard =
-            [(0, 30, 9, false), (1, 0, 39, true), (2, 0, 39, false), (3, 30, 9, false), (9, 0, 39, false)];
+            [(0, 30, 9, false), (1, 0, 39, true), (2, 0, 39, false), (3, 30, 9, false), (19, 0, 39, false)];
         let counted = heard.map(|(seconds, scheduled_bytes, pinned_bytes, is_any_held)| {
             let history = HistorySpace { scheduled_bytes, pinned_bytes, ..HistorySpace::default() };
             unpinned =
