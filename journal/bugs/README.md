@@ -440,6 +440,7 @@ The *first audit of the code* is the [hostile reading of `d214d2e`](../open-bugs
 - [N606 and N760](N606-N760-an-append-overwrites-a-save.md): An append with `RWF_APPEND` overwrites a saved one.
 - [N602, N633 and N701](N602-N633-N701-locked-files-wait-for-each-other.md): Locked files wait for each other.
 - [N625 and N684](N625-N684-a-look-waits-for-an-execve.md): A look at a program waits for its `execve`.
+- [N703](N703-each-write-of-a-32-bit-program-is-saved.md): Each write of a redirected 32-bit program is saved by itself.
 - [N682](N682-an-append-from-absent-pages-is-torn.md): An append from absent pages is torn.
 - [N190](N190-an-append-that-waited-for-memory-was-short.md): An append that waited for memory was short.
 - [N157](N157-heir-by-a-mapping-is-missed.md): A lock's heir that has only a mapping is missed after a restart.

@@ -71,7 +71,9 @@ A refusal is in hand for as long as its kernel takes to get the true size. The p
 **Fix.** In a contest a write is answered only with the token here and the true size in the kernel, since its request has the lock that the errand may not get in time (`keep_turn` in `vfs/writes/contests.rs`).
 And a recall lets a write that has the token finish, for up to 250 ms, or it would take the token each time that the size is being set. The pause now regains the token whether or not the node had it when the recall began.
 
+The first version still failed the script in 1 of 50 runs, and a second in 1 of 150, at loads of 400 to 2,600. Two holes were found by reading. The token could go and come back while a size was being set. And the contest's second began with the refusal's work, so a slow refusal used it up. It now begins with the answer.
+
 **Cost.** In a contest, and so for a second after a collision, a write can return one handover later.
 
-**Test.** `the_call_after_a_refusal_is_not_refused` in `lab/kernel` forces that order, and got two refusals before. Three machines with random preemption did not show it in 40 seeds.
+**Test.** `the_call_after_a_refusal_is_not_refused` in `lab/kernel` and the test after it force that order, with a quick refusal and a slow one. The first got two refusals before. Three machines with random preemption did not show it in 40 seeds.
 Two earlier forms of the forced test passed without the fix too: the size is raised by the other machine's notice, before the refusal, and a late recall finds the token regained.

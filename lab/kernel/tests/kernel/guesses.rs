@@ -203,8 +203,7 @@ fn a_program_that_keeps_writing_at_the_end_holds_up_no_reader() {
 
 /// W18. The other machine wants the token back while the first refusal is still giving the kernel its size. The errand
 /// that would keep the next call out gets no core.
-#[test]
-fn the_call_after_a_refusal_is_not_refused() {
+fn refuse_once(delay: Duration) {
     let (world, [there, .., here]) =
         &cluster_on(Settings { is_recent: true, ..Settings::default() }, Computer::system);
     there.save("log", [1; 100]);
@@ -216,13 +215,23 @@ fn the_call_after_a_refusal_is_not_refused() {
         [log.append_once_unseen(vec![3; 100]).await, log.append_once_unseen(vec![3; 100]).await]
     });
     assert!(world.run_until(WHILE, || stop.is_reached()), "the kernel is given no size");
-    world.run_for(Duration::from_millis(50));
+    world.run_for(delay);
     let appended = start(there, async move { other.write(0, vec![2; 100]).await.map(|()| other) });
     let _or_its_recall_waits = world.run_until(Duration::from_millis(100), || appended.0.borrow().is_some());
     drop(stop);
     assert_eq!(finish(world, tries), [Err(Error::TryAgain), Ok(())]);
     drop(slow_pause);
     finish(world, appended).unwrap();
+}
+
+#[test]
+fn the_call_after_a_refusal_is_not_refused() {
+    refuse_once(Duration::from_millis(50))
+}
+
+#[test]
+fn nor_is_it_if_the_refusal_has_taken_longer_than_a_contest_lasts() {
+    refuse_once(Duration::from_millis(1500))
 }
 
 /// W18. Three machines append, with threads that are preempted at random.

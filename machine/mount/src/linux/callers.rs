@@ -68,6 +68,15 @@ pub const READS: [libc::c_long; 5] =
 /// `read`, `readv`, `pread64`, `preadv` and `preadv2`. No rule knows the 64-bit calls that have these numbers.
 const READS_OF_32_BITS: [libc::c_long; 5] =
     if cfg!(target_arch = "x86_64") { [3, 145, 180, 333, 378] } else { [3, 145, 180, 361, 392] };
+/// `write`, `writev`, `pwrite64` and `pwritev`, each with the 64-bit call that has the same first arguments.
+const WRITES_OF_32_BITS: [(libc::c_long, libc::c_long); 4] = [
+    (4, libc::SYS_write),
+    (146, libc::SYS_writev),
+    (181, libc::SYS_pwrite64),
+    (if cfg!(target_arch = "x86_64") { 334 } else { 362 }, libc::SYS_pwritev),
+];
+/// Linux maps nothing lower, so no pointer is below this.
+const ADDRESS_MIN: u64 = 0x1_0000;
 const GETXATTRAT: libc::c_long = 464;
 const SENDFILE: libc::c_long = if cfg!(target_arch = "x86_64") { 40 } else { 71 };
 
@@ -182,8 +191,15 @@ async fn call_of(host: &Host, looks: &Looks, thread: u32) -> Result<(libc::c_lon
         let words = Vec::from_iter(call.split_whitespace());
         let argument = |index: usize| u64::from_str_radix(words.get(index + 1)?.get(2..)?, 16).ok();
         match words.first().and_then(|number| number.parse().ok()) {
-            Some(number) if is_ambiguous(number, &words) => return Err(SystemCall::UNSEEN),
-            Some(number) => return Ok((number, std::array::from_fn(|index| argument(index).unwrap_or(0)))),
+            Some(number) => {
+                let arguments = std::array::from_fn(|index| argument(index).unwrap_or(0));
+                return match is_ambiguous(number, &words) {
+                    true => {
+                        Ok((write_of_32_bits(number, arguments[0]).ok_or(SystemCall::UNSEEN)?, arguments))
+                    }
+                    false => Ok((number, arguments)),
+                };
+            }
             // It is "running" until it has gone to sleep on its request.
             None => host.sleep(FALLING_ASLEEP_TIME).await,
         }
@@ -193,6 +209,11 @@ async fn call_of(host: &Host, looks: &Looks, thread: u32) -> Result<(libc::c_lon
 /// A 32-bit program has other numbers, and its stack and its code, which are the last two `words`, are in the lowest 4 GiB.
 fn is_ambiguous(number: libc::c_long, words: &[&str]) -> bool {
     !READS_OF_32_BITS.contains(&number) && words.iter().rev().take(2).all(|it| it.len() <= "0xffffffff".len())
+}
+
+/// The 64-bit `stat` has the number of the 32-bit `write`, but begins with a pointer.
+fn write_of_32_bits(number: libc::c_long, first_argument: u64) -> Option<libc::c_long> {
+    WRITES_OF_32_BITS.into_iter().find(|it| it.0 == number && first_argument < ADDRESS_MIN).map(|it| it.1)
 }
 
 pub async fn system_call(host: Host, looks: Looks, thread: u32) -> SystemCall {

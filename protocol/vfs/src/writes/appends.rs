@@ -175,9 +175,7 @@ impl Vfs {
     async fn prepare_for_second_try(&self, pages: &FilePages, handle: Handle, offset: u64) {
         let is_contested = pages.writing.contest.is_on(self.host.now());
         tracing::debug!(vnode = ?pages.vnode(), offset, is_contested, "a write has gone by an old size");
-        pages.writing.contest.renew(self.host.now());
-        self.settle_unasked(pages.vnode()).await;
-        self.keep_turn(pages, handle).await;
+        self.begin_contest(pages, handle).await;
         // The size may not fall while this call has a page.
         if self.kernel_sizes(pages.vnode()).contains(&offset) {
             self.settle_after_lock(pages.vnode());

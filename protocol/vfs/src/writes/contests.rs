@@ -19,6 +19,7 @@ const CONTEST_TIME: Duration = Duration::from_secs(1);
 #[derive(Default)]
 pub(super) struct Contest {
     until: Cell<Option<Instant>>,
+    is_refusing: Cell<bool>,
 }
 
 impl Contest {
@@ -27,7 +28,7 @@ impl Contest {
     }
 
     pub fn is_on(&self, now: Instant) -> bool {
-        Some(now) < self.until.get()
+        self.is_refusing.get() || Some(now) < self.until.get()
     }
 
     /// The token comes with a mark, which must not return after a program has vouched for the file.
@@ -37,23 +38,37 @@ impl Contest {
 }
 
 impl Vfs {
+    /// Before a write is refused. The contest begins only with the answer, however long the token takes to come.
+    pub(super) async fn begin_contest(&self, pages: &FilePages, handle: Handle) {
+        let contest = &pages.writing.contest;
+        contest.is_refusing.set(true);
+        scopeguard::defer! {
+            contest.is_refusing.set(false);
+            contest.renew(self.host.now());
+        }
+        self.settle_unasked(pages.vnode()).await;
+        self.await_token_and_size(pages, handle).await
+    }
+
     /// The last step of a write. Its program's next call may get the inode's lock before any pause does, so in a contest it is
     /// answered only with the token here, and the true size in the kernel.
     pub(super) async fn keep_turn(&self, pages: &FilePages, handle: Handle) {
         let Some(end) = pages.writing.contest.until.get().filter(|&it| it > self.host.now()) else { return };
+        let _or_the_contest_is_over =
+            self.host.until(end, Box::pin(self.await_token_and_size(pages, handle))).await;
+    }
+
+    async fn await_token_and_size(&self, pages: &FilePages, handle: Handle) {
         let vnode = pages.vnode();
-        let is_ready = async {
-            // The token can go and come back while a size is being set.
-            let mut settled = None;
-            while self.acquire(pages, handle, WriteMode::Write).await.is_ok()
-                && let size = self.client.size(vnode.ino())
-                && size > settled.max(Some(*self.kernel_sizes(vnode).start()))
-            {
-                self.settle_unasked(vnode).await;
-                settled = size;
-            }
-        };
-        let _or_the_contest_is_over = self.host.until(end, Box::pin(is_ready)).await;
+        // The token can go and come back while a size is being set.
+        let mut settled = None;
+        while self.acquire(pages, handle, WriteMode::Write).await.is_ok()
+            && let size = self.client.size(vnode.ino())
+            && size > settled.max(Some(*self.kernel_sizes(vnode).start()))
+        {
+            self.settle_unasked(vnode).await;
+            settled = size;
+        }
     }
 
     /// A pause for the client. If that gives up its token in a contest, the pause goes on until the token is back.
