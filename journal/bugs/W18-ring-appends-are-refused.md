@@ -72,6 +72,8 @@ A refusal is in hand for as long as its kernel takes to get the true size. The p
 And a recall lets a write that has the token finish, for up to 250 ms, or it would take the token each time that the size is being set. The pause now regains the token whether or not the node had it when the recall began.
 
 The first version still failed the script in 1 of 50 runs, and a second in 1 of 150, at loads of 400 to 2,600. Two holes were found by reading. The token could go and come back while a size was being set. And the contest's second began with the refusal's work, so a slow refusal used it up. It now begins with the answer.
+With four cores shared by 15 clusters it then still failed 7 of 108 runs. The nodes' logs showed recalls that went on as the second call arrived. A recall made an exception while any size was being announced, which it needs only for holes. And its 250 ms counted from its own start, and not from that call's arrival.
+No test forces those last two orders. A node that takes over 250 ms to place one write can still be refused again, which the script excuses as a stall.
 
 **Cost.** In a contest, and so for a second after a collision, a write can return one handover later.
 
