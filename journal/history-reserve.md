@@ -49,6 +49,7 @@ It ignores an old manager's word that its metadata has a surplus, since that cou
 ## What went wrong on the way
 - **A save gave up just before its room came.** The deletion has to reach the council, then the stores, and then the council again. A save now waits while the stores withhold more than its own figures say they should.
 - **A repair took the whole history.** We took its need to be what the disks hold beyond the users' limit, which on small disks is several percent after any filling.
+- **The last daily snapshot passed for a job.** We took a snapshot's time to be the smaller gap beside it, which for that one is a minute. It is now the middle one of three gaps.
 - **Snapshots would have stopped for good** after a large deletion that no save ever needed the room of. The 95% is now by `df`.
 
 ## Cost, and what is left

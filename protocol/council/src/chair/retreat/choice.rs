@@ -136,15 +136,17 @@ impl<'a> Choice<'a> {
     }
 }
 
-/// For each snapshot, the time to its nearer neighbour by the schedule's clock. The other gap may be of snapshots that have gone.
+/// For each snapshot, the middle one of the two gaps before it and the one after, by the schedule's clock. A single gap may be
+/// of snapshots that have gone, or of the next part of the schedule.
 fn spans(catalog: &Catalog) -> Vec<u64> {
     let beats = Vec::from_iter(catalog.snapshots.values().filter_map(beat_of));
     let gaps = Vec::from_iter(beats.windows(2).map(|pair| pair[1].saturating_sub(pair[0])));
     let mut passed: usize = 0;
     let span = |snapshot| {
         passed += usize::from(beat_of(snapshot).is_some());
-        let around = gaps.iter().take(passed.max(1)).skip(passed.saturating_sub(2));
-        around.min().map_or(1, |&gap| gap.max(1))
+        let mut around = Vec::from_iter(gaps.iter().take(passed.max(1)).skip(passed.saturating_sub(3)));
+        around.sort();
+        around.get(around.len().saturating_sub(1) / 2).map_or(1, |&&gap| gap.max(1))
     };
     catalog.snapshots.values().map(span).collect()
 }
