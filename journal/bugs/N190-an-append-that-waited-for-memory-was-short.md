@@ -18,4 +18,4 @@ With 128 long appends it is even a circle: their first pieces fill the buffer, a
 The three real forms were also run side by side on two cores of a busy host, once before the fix and once after. All three failed before, and all passed after.
 One of those failures also had `ENOMEM`. **With the fix, `paused` still failed in one run of three,** with 81 `ENOMEM` and no short count, on a host whose disk was overloaded. That was not traced. By reading, the keeper refuses writes once it is 384 MiB ahead of its spill file (`keeper/stand_in.rs`), which is the open rest of S8.
 
-**Left.** The circle still costs its 10 s. A recall or a stop still cuts such an append short after 10 s, since the memory may be held by writes that wait for the recalling machine. So does a lease that is lost after the first piece has been saved apart.
+**Left.** The circle still costs its 10 s. A recall or a stop still cuts such an append short after 10 s, since the memory may be held by writes that wait for the recalling machine. So does a lease that is lost after the first piece has been saved apart. Those are part of the open bug J18.

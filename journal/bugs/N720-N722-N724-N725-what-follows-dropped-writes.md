@@ -46,6 +46,6 @@ N720's first script then showed a false loss with the fix. SQLite had rolled bac
 - Berkeley DB must be recovered after any such loss, and after its machine has died, as its manual asks. The first program to open an environment makes one more call to the manager.
 
 **Left.** A child that opens a journal itself, loses writes to it and ends before the look, does not halt its parent's lock. The parent learns of it from the child, or from its unlock.
-A region is missed if a thread other than its program's first has opened it, and that program ends during the look. Both are from reading.
+A region is missed if a thread other than its program's first has opened it, and that program ends during the look. Both are from reading, and are the open bugs N796 and N797.
 
 **Tests.** `dependents.rs` among the client's tests, and `lab/bugs/run N720 N722 N724 N725`. Each of the first, and the scripts of N720 and N722, has a second job of the same user that must not fail.

@@ -30,7 +30,7 @@ The report proposed to narrow the rights first and then restore in place. That d
 - A linked file whose attributes differ costs a copy if it has a newer name, and a search of all names if its names have changed without growing in number ([N78](N78-restore-overwrites-a-newer-link.md)).
 
 ## What is left
-Rights that were widened and narrowed again leave no trace, so a descriptor from that time reads the old contents, as it would any later save. The directories above the restored path are not compared.
+Rights that were widened and narrowed again leave no trace, so a descriptor from that time reads the old contents, as it would any later save. The directories above the restored path are not compared. Both are the open bug N793, which `restore_misses_wider_rights.py` shows. No cure was tried.
 A restore in place reaches all the names that the file had, in or out of the tree, since they are one file.
 
 ## Tests

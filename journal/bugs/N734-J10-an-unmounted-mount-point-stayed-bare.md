@@ -16,7 +16,7 @@ To have an ordinary directory after that takes a second `umount`.
 
 ## What is left
 The directory is bare until the node has noticed, which takes as long as it is frozen. There is no such gap where a cover lies beneath the mount, as it does with the package, and once a node has started over this cover.
-Always putting one there was rejected, since every script that removes a stopped node's mount would need two calls.
+Always putting one there was rejected, since every script that removes a stopped node's mount would need two calls. The gap is the open bug N795, which `unmounted_under_a_paused_node.py` shows.
 
 ## Test
 `lab/bugs/scripts/operations/unmounted_mount_point.py` fails without the fix.

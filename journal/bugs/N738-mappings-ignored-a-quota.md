@@ -15,7 +15,7 @@ After the grace, a truncation or an `fallocate` that lengthens the file gives `E
 While no quota is exceeded, those calls compare one version number. Each change of the map wakes one more task, which goes through the quotas.
 
 ## What is left
-Stores within a file's length are still saved, so a job that has sized a sparse file beforehand can fill it. The only way to refuse a store is `SIGBUS`, and Linux asks for a page in the same way for a load.
+Stores within a file's length are still saved, so a job that has sized a sparse file beforehand can fill it. The only way to refuse a store is `SIGBUS`, and Linux asks for a page in the same way for a load. That is the open bug N794, which `stores_fill_a_sparse_file.py` shows.
 
 ## Test
 `lab/bugs/scripts/history/lengthening_heeds_a_quota.py` fails without the fix.

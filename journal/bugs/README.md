@@ -422,6 +422,8 @@ The *first audit of the code* is the [hostile reading of `d214d2e`](../open-bugs
 - [N149](N149-recoveries-at-once-get-two-regions.md): Recoveries at once get two regions of Berkeley DB.
 - [N150](N150-an-early-container-never-gets-the-mount.md): A container that starts before the mount never gets it.
 - [N739, J6](N739-J6-a-restore-and-a-save-made-a-mix.md): A restore and a save made a mix, and nobody was told.
+- [N843](N843-a-restore-misses-an-absent-save.md): A restore misses a save whose node is away. It is open.
+- [N841](N841-a-refused-restore-took-rights-away.md): A refused restore took rights away.
 - [N731, N733, N735, N790, N791](N731-N733-N735-N790-N791-a-restore-and-rights.md): A restore showed old contents to new readers, and changed a newer name.
 - [N734, J10](N734-J10-an-unmounted-mount-point-stayed-bare.md): After `umount`, the mount point stayed bare.
 - [N738](N738-mappings-ignored-a-quota.md): A quota never stopped a job that lengthens its file and stores to a mapping.
