@@ -5,6 +5,7 @@
 
 mod bar;
 mod crew;
+mod hidden;
 mod pace;
 mod remnants;
 mod residence;
@@ -30,6 +31,7 @@ use signal_hook::consts::{SIGHUP, SIGINT, SIGTERM};
 
 use self::bar::Bar;
 pub(crate) use self::bar::Group;
+use self::hidden::Hidden;
 pub(crate) use self::pace::Cores;
 use self::pace::Precedence;
 use self::stand_in::StandIn;
@@ -65,8 +67,10 @@ pub fn keeper() -> io::Result<()> {
 
     let (connection, mut node) = (Arc::new(connection), [0; 4]);
     recv(&link, &mut node, RecvFlags::PEEK)?;
-    let (shared, alarm, bar) = (connection.shared, Alarm::new()?, Bar::start(&connection)?);
-    let (mut stand_in, mut sweep) = (StandIn::new(&connection)?, Sweep::new(connection.device.clone()));
+    let hidden = Hidden::default();
+    let (shared, alarm, bar) = (connection.shared, Alarm::new()?, Bar::start(&connection, &hidden)?);
+    let (mut stand_in, mut sweep) =
+        (StandIn::new(&connection)?, Sweep::new(connection.device.clone(), hidden));
     let (mut node, mut lapse) = (Some((u32::from_ne_bytes(node), link)), shared.swept.load(SeqCst));
     let mut precedence = Precedence::Ordinary;
     shared.keeper_due.set(now());

@@ -2,6 +2,7 @@
 //!
 //! Those calls pass no gate. At a file's old end they need no page either, and would report that end. So the keeper asks
 //! fanotify for a say in every read of the mount, and lets such a call go on once the kernel has the file's true size.
+//! It also holds them while their file has [hidden](super::hidden) pages, whose old bytes they would take.
 
 use std::ffi::CStr;
 use std::io;
@@ -19,6 +20,7 @@ use rustix::path::Arg;
 use rustix::process::{Resource, Rlimit, getrlimit, setrlimit};
 use zerocopy::{FromBytes, IntoBytes};
 
+use super::hidden::Hidden;
 use super::pace::Precedence;
 use super::root::{OwnThread, find_root};
 use crate::connection::Connection;
@@ -26,6 +28,7 @@ use crate::linux::callers;
 
 const RETRY_PAUSE: Duration = Duration::from_micros(200);
 const MARK_RETRY_PAUSE: Duration = Duration::from_millis(100);
+const HIDDEN_LOOK_INTERVAL: Duration = Duration::from_millis(10);
 /// These ask for the file's attributes by themselves.
 const GATED_CALLS: [libc::c_long; 5] = callers::READS;
 /// With its numbers for 32-bit x86 and Arm programs.
@@ -98,18 +101,20 @@ pub(super) struct Bar {
 }
 
 impl Bar {
-    pub fn start(connection: &Arc<Connection>) -> io::Result<Bar> {
+    pub fn start(connection: &Arc<Connection>, hidden: &Hidden) -> io::Result<Bar> {
         let mut bar = Bar { connection: connection.clone(), mover: None, set_for: Arc::default() };
         if let Some(group) = &connection.group {
             // Nothing says which calls an earlier keeper was holding, or in which files.
             let used = connection.shared.highest_descriptor.load(SeqCst) + USUAL_DESCRIPTORS_MAX;
             (0..used as i32).for_each(|descriptor| answer(group, descriptor, Verdict::Refused));
             connection.shared.held_calls.store(0, SeqCst);
-            let set_for = bar.set_for.clone();
+            let (set_for, for_mover, hidden) = (bar.set_for.clone(), hidden.clone(), hidden.clone());
             bar.mover = Some(bar.spawn(OwnThread::MovingBar, move |connection, group| {
-                keep_moving(connection, group, &set_for)
+                keep_moving(connection, group, &for_mover, &set_for)
             })?);
-            bar.spawn(OwnThread::AdmittingCalls, admit_calls)?;
+            bar.spawn(OwnThread::AdmittingCalls, move |connection, group| {
+                admit_calls(connection, group, &hidden)
+            })?;
         }
         Ok(bar)
     }
@@ -134,18 +139,25 @@ impl Bar {
     }
 }
 
-fn keep_moving(connection: &Connection, group: &Group, set_for: &AtomicU64) {
+fn keep_moving(connection: &Connection, group: &Group, hidden: &Hidden, set_for: &AtomicU64) {
     let (shared, mut is_set) = (connection.shared, None);
     Precedence::Directing.take();
     loop {
         let lapse = shared.lapses.load(SeqCst);
-        let is_due = shared.recovered.load(SeqCst) != lapse;
+        let has_recovered = shared.recovered.load(SeqCst) == lapse;
+        let is_due = !has_recovered || !hidden.is_empty();
         if is_set != Some(is_due) {
             is_set = find_root(shared).and_then(|root| move_bar(group, root, is_due).ok()).map(|()| is_due);
         }
         shared.is_barred.store((is_set == Some(true)).into(), SeqCst);
         set_for.store(lapse, SeqCst);
-        if is_due && is_set.is_none() { thread::park_timeout(MARK_RETRY_PAUSE) } else { thread::park() }
+        if is_due && is_set.is_none() {
+            thread::park_timeout(MARK_RETRY_PAUSE)
+        } else if is_due && has_recovered {
+            thread::park_timeout(HIDDEN_LOOK_INTERVAL)
+        } else {
+            thread::park()
+        }
     }
 }
 
@@ -158,7 +170,7 @@ fn move_bar(group: &Group, root: OwnedFd, sets: bool) -> io::Result<()> {
 }
 
 #[expect(unsafe_code)]
-fn admit_calls(connection: &Connection, group: &Group) {
+fn admit_calls(connection: &Connection, group: &Group, hidden: &Hidden) {
     thread::scope(|scope| {
         loop {
             let (mut bytes, _interrupted) =
@@ -183,7 +195,7 @@ fn admit_calls(connection: &Connection, group: &Group) {
                 answer(group, descriptor, verdict);
                 let _or_a_new_keeper_counts = held.fetch_update(SeqCst, SeqCst, |count| count.checked_sub(1));
             };
-            let admit = move || match may_go_on(connection, &file, call_of(thread)) {
+            let admit = move || match may_go_on(connection, hidden, &file, call_of(thread)) {
                 Ok(true) => decide(Verdict::Allowed),
                 Ok(false) => decide(Verdict::Refused),
                 Err(_) => decide(Verdict::Failed),
@@ -196,12 +208,18 @@ fn admit_calls(connection: &Connection, group: &Group) {
 }
 
 /// Waits for the node, as any program would.
-fn may_go_on(connection: &Connection, file: &OwnedFd, call: Option<libc::c_long>) -> io::Result<bool> {
+fn may_go_on(
+    connection: &Connection,
+    hidden: &Hidden,
+    file: &OwnedFd,
+    call: Option<libc::c_long>,
+) -> io::Result<bool> {
     if call.is_some_and(|call| GATED_CALLS.contains(&call)) {
         return Ok(true);
     }
     let stat = |how| statx(file, "", AtFlags::EMPTY_PATH | how, StatxFlags::SIZE);
     let found = stat(AtFlags::STATX_DONT_SYNC)?;
+    hidden.await_none_in(found.stx_ino);
     while stat(AtFlags::STATX_FORCE_SYNC)?.stx_size > stat(AtFlags::STATX_DONT_SYNC)?.stx_size {
         thread::sleep(RETRY_PAUSE);
     }

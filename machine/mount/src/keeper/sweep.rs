@@ -23,6 +23,7 @@ use std::time::{Duration, Instant};
 use larkfs_vfs::Vnode;
 
 use super::crew::run_apart;
+use super::hidden::Hidden;
 use super::pace::{Cores, Precedence};
 use crate::dirty_limit::HIDDEN_BYTES_MAX;
 use crate::linux::caches::drop_pages;
@@ -88,6 +89,7 @@ struct Work {
     threads_starting: usize,
     hiding_threads: usize,
     anchors_being_hidden: usize,
+    hidden: Hidden,
 }
 
 pub(super) struct Sweep {
@@ -106,11 +108,11 @@ pub(super) struct Sweep {
 }
 
 impl Sweep {
-    pub fn new(device: Device) -> Sweep {
-        let (work, avoided, lingering, storable, anchors, held_back_at, lacks_threads) = Default::default();
+    pub fn new(device: Device, hidden: Hidden) -> Sweep {
+        let (avoided, lingering, storable, anchors, held_back_at, lacks_threads) = Default::default();
         Sweep {
             device,
-            work,
+            work: Arc::new(Mutex::new(Work { hidden, ..Work::default() })),
             avoided,
             lingering,
             storable,
@@ -181,13 +183,16 @@ impl Sweep {
         let job = move |device: &Device, work: &Mutex<Work>| {
             let drops =
                 Vec::from_iter(pages.map(|page| move || drop_pages(device.0.as_fd(), vnode, page.clone())));
+            lock(work).hidden.note_drop(this_thread(), vnode);
             run_apart(&drops, 2, |round| {
                 thread::sleep(STUCK_AFTER);
                 if round == 1 {
                     lock(work).anchors_being_hidden -= 1;
                 }
             });
-            lock(work).hiding_threads -= threads;
+            let mut work = lock(work);
+            work.hidden.note_end_of_drop(this_thread());
+            work.hiding_threads -= threads;
         };
         if work.hiding_threads + threads <= limit && self.spawn(job) {
             work.hiding_threads += threads;
@@ -314,6 +319,7 @@ fn drop_pieces(device: &Device, shared: &Mutex<Work>) {
         drop_pages(device.0.as_fd(), vnode, step);
         let took = began.elapsed();
         work = lock(shared);
+        work.hidden.note_end_of_drop(thread);
         let Some(Running { piece, .. }) = work.running.remove(&number) else { return };
         let step_bytes = if took < QUICK { piece.step_bytes.saturating_mul(64) } else { STEP_BYTES };
         let shared_steps =

@@ -28,6 +28,7 @@ impl Work {
             {
                 return true;
             }
+            self.hidden.note_drop(*thread, piece.vnode);
             newly_stuck += usize::from(!std::mem::replace(is_hiding, true));
             if !is_one_page {
                 pieces.extend(piece.split());
