@@ -253,6 +253,8 @@ The *first audit of the code* is the [hostile reading of `d214d2e`](../open-bugs
 - [N665, N667](N665-N667-the-keeper-lacked-memory-and-descriptors.md): The keeper stood still when memory was short, and ran out of descriptors.
 - [N727](N727-a-witness-was-held-to-another-page.md): Stores were dropped for a direct read that nobody had made.
 - [N630, N632](N630-N632-a-truncation-failed-and-was-made.md): A truncation failed at a lapse, and had been made.
+- [N835, N836](N835-N836-sendfile-took-a-hidden-page.md): After an absence, `sendfile` gave old bytes from a hidden page.
+- [N837](N837-a-restart-stalls-beside-stores-and-writes.md): A restart holds calls for 10 s beside jobs that both store and write.
 - [K38](K38-a-repair-waited-for-ever.md): A repair waited for ever.
 - [K39](K39-no-council-after-swapped-disks.md): No council after swapped disks.
 - [K40](K40-a-mangled-record-panics-nodes.md): A mangled Raft message can make other nodes panic.
