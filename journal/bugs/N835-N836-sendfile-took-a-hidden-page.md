@@ -17,3 +17,5 @@ Found by an independent test of the fixes to mappings. 40c8c4e3 has N835. N836 c
 **What is left.** Only the keeper that hid the pages knows of them. If it is replaced during the lapse, its successor does not wait for them. That is by reading, and has not been tried. A keeper that is replaced already fails the calls that it holds ([N391](../../docs/known-issues.md)).
 
 **Tests.** The case `copy_of_a_hidden_page.py`, with and without `anchor`. Each form failed in three runs of three before the fix.
+
+Both forms were also tried once with the node killed while the copy waited. After a new start, the copy gave the other machine's byte. With no new start it gave `EIO` after the keeper's minute.
