@@ -58,6 +58,7 @@ with tempfile.TemporaryDirectory() as top, Cluster("larkfs", f"{top}/c", COUNT, 
         say(run("larkfs", "accept-loss", data[index], limit=120)[1])
         status, answer = run("larkfs", "accept-loss", "--yes", "--json", data[index], limit=300)
         require(status == 0, answer)
+        say("it names", json.loads(answer)["files"])
         return [it["path"] for it in json.loads(answer)["files"] if it["condition"] == "lost"]
 
     try:

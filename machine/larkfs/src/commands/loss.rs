@@ -246,23 +246,44 @@ fn unreadable_files(via: &Via) -> Result<Naming> {
     })
 }
 
-/// The files are named after the last acceptance that found anything, so no loss is accepted without being named.
 fn accept_and_name_files(via: &Via) -> Result<Naming> {
-    for _ in 0..NAMINGS_MAX {
+    let began = Instant::now();
+    let (naming, Acceptance { are_names_pending, .. }) = name_between_acceptances(
+        || explained(via, "waiting for every shard to check its files and names", || accept(via)),
+        || Ok((unreadable_files(via)?, via.ask(Request::AcceptLosses)?)),
+        || began.elapsed() < ACCEPTING_TIME_MAX,
+    )?;
+    if naming.files.iter().any(|file| file.condition == Condition::Dangling) {
+        ensure!(
+            !are_names_pending,
+            "the names cannot be mended until every shard answers: run this again then"
+        );
+        explained(via, "removing the names that lead nowhere", || walk(via, Request::RemoveDangling))
+            .context("cannot remove the names that lead nowhere")?;
+    }
+    Ok(naming)
+}
+
+/// The files are named after the last acceptance that found anything, so no loss is accepted without being named.
+/// `name` gives them with one more round of acceptance.
+fn name_between_acceptances(
+    accept: impl Fn() -> Result<Acceptance>,
+    mut name: impl FnMut() -> Result<(Naming, Acceptance)>,
+    has_time: impl Fn() -> bool,
+) -> Result<(Naming, Acceptance)> {
+    let mut outdated = 0;
+    while outdated < NAMINGS_MAX {
         // What counts is the state before the walk, since a file may come back just after it has been looked at.
-        let before = explained(via, "waiting for every shard to check its files and names", || accept(via))?;
-        let naming = unreadable_files(via)?;
-        let after @ Acceptance { segments, are_names_pending, .. } = via.ask(Request::AcceptLosses)?;
-        if segments == 0 {
-            if naming.files.iter().any(|file| file.condition == Condition::Dangling) {
-                ensure!(
-                    !are_names_pending,
-                    "the names cannot be mended until every shard answers: run this again then"
-                );
-                explained(via, "removing the names that lead nowhere", || walk(via, Request::RemoveDangling))
-                    .context("cannot remove the names that lead nowhere")?;
-            }
-            return Ok(naming.after_acceptance(before.is_final() && after.is_final()));
+        let before = accept()?;
+        let (naming, after) = name()?;
+        // A shard's next manager must find out anew that nothing can be copied back, and duties move just after a loss.
+        let is_unsettled_anew = before.is_final()
+            && !after.is_final()
+            && naming.files.iter().any(|file| file.condition == Condition::Lost);
+        if after.segments > 0 {
+            outdated += 1;
+        } else if !is_unsettled_anew || !has_time() {
+            return Ok((naming.after_acceptance(before.is_final() && after.is_final()), after));
         }
     }
     bail!("more losses keep being found: run this again once no more machines go down")
@@ -421,6 +442,31 @@ mod tests {
             assert!(matches!(report.exit(), Exit::Critical));
             assert!(!describe(&report).contains("no loss"));
         }
+    }
+
+    /// N860.
+    #[test]
+    fn managers_that_change_during_the_walk_are_waited_for_while_there_is_time() {
+        let over = Acceptance::default();
+        let named = |before, afters: &[Acceptance], has_time| {
+            let mut afters = afters.iter();
+            let name = || {
+                let file =
+                    Finding { path: "/scene".into(), ino: larkfs_base::Ino(2), condition: Condition::Lost };
+                let naming =
+                    Naming { files: vec![file], unnamed: 0, is_final: true, has_unreadable_segments: true };
+                Ok((naming, *afters.next().expect("it walks no more than it must")))
+            };
+            name_between_acceptances(|| Ok(before), name, || has_time).ok().map(|it| it.0.files[0].condition)
+        };
+        for moved in [Acceptance { shards_pending: 1, ..over }, Acceptance { segments_unsalvaged: 1, ..over }]
+        {
+            let afters = [&[moved; NAMINGS_MAX][..], &[over]].concat();
+            assert_eq!(named(over, &afters, true), Some(Condition::Lost));
+            assert_eq!(named(over, &[moved], false), Some(Condition::Unavailable));
+            assert_eq!(named(moved, &[moved], true), Some(Condition::Unavailable));
+        }
+        assert_eq!(named(over, &[Acceptance { segments: 1, ..over }; NAMINGS_MAX], true), None);
     }
 
     /// Whatever status says by the time at which the report is made.
