@@ -205,7 +205,8 @@ mod tests {
 
     #[test]
     fn no_connection_is_made_with_altered_levels_once_either_end_has_reached_level_8() {
-        let alterations = [None, Some([7, 0]), Some([7, 1]), Some([8, 0]), Some([8, 2]), Some([10, 2])];
+        let alterations =
+            [None, Some([7, 0]), Some([7, 1]), Some([8, 0]), Some([8, 2]), Some([9, 3]), Some([10, 2])];
         for floors in [[8, 8], [7, 8], [8, 7]] {
             for replaced in alterations.into_iter().flat_map(|one| alterations.map(|other| [one, other])) {
                 assert_eq!(connects(floors, replaced), replaced == [None; 2], "{floors:?}, {replaced:?}");
