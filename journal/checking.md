@@ -1858,7 +1858,7 @@ It now panics only for an errand that was killed with its node, which is what th
 ## Tests that changed with the history's reserve
 `filling_the_disks_cuts_the_history_down_to_its_reserve_and_no_further` made each file half a percent of `df`'s size, which now leaves the reserve out. It makes them half a percent of that size with the reserve, which is as many bytes as before. Its bounds are the same.
 The simulator's measure of how full a cluster is, which excuses `ENOSPC`, now leaves the empty part of the reserve out of the room, as `df` does.
-`nor_while_a_healthy_one_is_drained_and_taken_back` now waits 2 s after each round's saves, and up to 5 s more for their late fragments, before it drains and watches. It had failed in one seed of seven on such a fragment ([N770](bugs/N770-N771-two-tests-passed-by-luck.md)). Verdict on all three: to be checked.
+`nor_while_a_healthy_one_is_drained_and_taken_back` now waits 2 s after each round's saves, and up to 5 s more for their late fragments, before it drains and watches. It had failed in one seed of seven on such a fragment ([N770](bugs/N770-N771-two-tests-passed-by-luck.md)). The verdicts on all three are [below](#verdicts-on-the-changes-since-40c8c4e3).
 
 ## Links beside edits
 | Test | Change | Verdict |
@@ -1868,7 +1868,7 @@ The simulator's measure of how full a cluster is, which excuses `ENOSPC`, now le
 ## A seed of another version
 | Test | Change | Verdict |
 |---|---|---|
-| `a_seed_of_another_version` | Its seed claims version 99, and not 9, which this program now speaks. | To be checked. |
+| `a_seed_of_another_version` | Its seed claims version 99, and not 9, which this program now speaks. | As strict, by a model that did not write it. It still demands a harmless failure that names a version which this build does not speak. |
 
 ## A stranger with the locker's number
 | Test | Change | Verdict |
@@ -1879,7 +1879,7 @@ The simulator's measure of how full a cluster is, which excuses `ENOSPC`, now le
 `a_lock_that_is_lost_after_its_close_fails_only_descriptors_that_were_open_under_it` keeps its two forms as they were. It also runs both with the new descriptor opened before the cut, and only that catches its planted bug ([honest-ci.md](honest-ci.md#the-planted-bugs-after-the-work-on-speed)).
 
 ## Tests that changed for release 0.3.0
-A model that wrote none of these changes read each. None is looser.
+A model that wrote none of these changes read each. Only the handshake's test was looser, and it is mended.
 
 | Test | Change | Verdict |
 |---|---|---|
@@ -1892,17 +1892,52 @@ A model that wrote none of these changes read each. None is looser.
 | `readers_before_a_writer.py`, `store_writes_zeroes.py` | Each has a form with twins, which is open. The first kills its programs once it has failed. | As strict. The old forms keep their limits and workloads. |
 | N442's test in `locks.rs` | It has two more forms. | Stricter. |
 | `upgrades.rs` | It opens the disks of level 8, with a restore under way. | Stricter. |
-| `restore_in_place_overwrites_a_save.py` | It reads and writes through two descriptors. One that does both could be mapped, and a restore now refuses such a file ([N739](bugs/N739-J6-a-restore-and-a-save-made-a-mix.md)). Its demands are the same. | To be checked. |
+| `restore_in_place_overwrites_a_save.py` | It reads and writes through two descriptors. One that does both could be mapped, and a restore now refuses such a file ([N739](bugs/N739-J6-a-restore-and-a-save-made-a-mix.md)). Its demands are the same. | As strict. The write and the reads still fall amid a restore in place, which the old form would no longer reach. It still accepts an overtaken restore with a spare copy, which the manual no longer allows; `a_save_waits_for_its_end` holds that. |
 | `the_doctor_needs_no_options` in `packaging/test` | The finding about a virtual machine must be a note, and the rest `ok` as before. | As strict. Any warning still fails it. |
 | The rest of `packaging/test` | Machines run with and without twins, and go back to the former package across a reboot too. | Stricter. |
-| The model of Linux in `lab/kernel` | Before 6.16 a write-back is a copy, which `close`, `fsync`, `fallocate` and direct I/O hold back. No write-back dies with the errand that has caused it. | To be checked. |
-| `no_mix_of_calls_makes_a_circle` | An old kernel's `O_RDWR` descriptor no longer excuses a long wait. | To be checked. It is meant to be stricter. |
-| `a_file_whose_writer_has_just_gone_gets_no_new_name_until_an_fsync_has_said_why` | A given time must now leave the mark, and a plain `touch` clear it (N609). | To be checked. |
-| `no_connection_is_made_with_altered_levels_once_either_end_has_reached_level_8`, and the tests of `dialect.rs` | Level 9 is this build's own, so the next level is 10. A fall to level 8 is tried too. | To be checked. |
-| `linked_names_return.py`, `lost_shards.py` | They choose which nodes stay, so that the council and a shard are sure to be lost. | To be checked. |
-| `restored_file_has_a_wrong_count_of_blocks.py` | The snapshot follows the new size's being seen elsewhere, and not 50 ms. | To be checked. |
+| The model of Linux in `lab/kernel` | Before 6.16 a write-back is a copy, which `close`, `fsync`, `fallocate` and direct I/O hold back. No write-back dies with the errand that has caused it. | Stricter, as read. It adds orders of events that old kernels have, and no test lost an assertion or a seed. It was not compared with Linux's source again. |
+| `no_mix_of_calls_makes_a_circle` | An old kernel's `O_RDWR` descriptor no longer excuses a long wait. | Stricter. One excuse is gone, and the 5 s, the seeds and the plans are the same. |
+| `a_file_whose_writer_has_just_gone_gets_no_new_name_until_an_fsync_has_said_why` | A given time must now leave the mark, and a plain `touch` clear it (N609). | As strict, for a rule that has changed. It demands both the refusal and the success. |
+| `no_connection_is_made_with_altered_levels_once_either_end_has_reached_level_8`, and the tests of `dialect.rs` | Level 9 is this build's own, so the next level is 10. A fall to level 8 is tried too. | The tests of `dialect.rs` are stricter: each old row has its like one level up, and level 8 must have its pinned fingerprint. The handshake's test was **looser** by one alteration, which keeps the newest level and changes only the range. That is back, as `[9, 3]`. |
+| `linked_names_return.py`, `lost_shards.py` | They choose which nodes stay, so that the council and a shard are sure to be lost. | As strict. As many nodes go, and the demands are the same. Runs in which the root's shard is lost too are no longer drawn by chance. |
+| `restored_file_has_a_wrong_count_of_blocks.py` | The snapshot follows the new size's being seen elsewhere, and not 50 ms. | As strict. The bound is the same, and in three runs of three the truncation had yet to return. Neither form demands that. |
 | The cases and the model's tests of twins | They went with [their code](twins.md#their-removal). | No replacement is needed. |
 | `scripts/on-kernel` | An idle guest's clock follows the host's, where it leapt to its next timer. | As strict. No scenario or limit has changed. |
+
+## Verdicts on the changes since 40c8c4e3
+A model that wrote none of the changes read every change to an existing test up to 5a77ed6a. These are the ones that have no verdict above.
+
+| Test | Change | Verdict |
+|---|---|---|
+| `filling_the_disks_cuts_the_history_down_to_its_reserve_and_no_further` | Its files are sized by `df` plus the reserve. | As strict. The files and the bound on what is kept are the same. The bound on free room is 2% of a smaller size. |
+| The simulator's measure of how full a cluster is | It leaves the empty part of the reserve out. | **Looser** by at most 4.5% of the disks, from which `ENOSPC` is excused. Accepted: it is still 90% of what `df` shows, as the drills measure it, and that room is no longer offered to saves. |
+| `nor_while_a_healthy_one_is_drained_and_taken_back` | It waits 2 to 7 s after each round's saves. | **Looser,** since it no longer watches a drain in those seconds. The old form fails on seed 3. Accepted, because a late fragment is truly missing, and the new form still fails with either half of N172's cure taken out. It passes without N770's cure, which so has no test. |
+| `reversions.rs`, `history.rs`, `jobs.rs`, and the tests of `baton.rs`, `lanes.rs` and `escort.rs` | They follow new fields, or share their setup with new tests. | As strict. No assertion changed. |
+| The test of a loan's end in `streams.rs` | It has a fourth way to end. | Stricter. |
+| The simulated disk | A write of a part of a bad sector fails. | Stricter. |
+| `upgrades.rs`, `mixed-versions` and the planted bugs | They gain level 8, an upgrade from 40c8c4e3, and new bugs. The bug of the twins went with them. | Stricter. |
+| `next-level.patch` | It no longer raises the oldest level that is spoken. | As strict about the next level's records. No test now builds a release that drops an old level. |
+| `lab/bugs/run`, `bugs.rs`, `check.rs`, `kernel_cases.py` and `scripts/test` | Failures name themselves. | As strict. The same outcomes fail. No older case has changed its mark or class, but three new fixed ones (N662, N691, N810) run only in `make test-long`. |
+| `lab/programs/run` | `small_files` needs no installed programs. | As strict. |
+
+**Promises that the manual has narrowed since 40c8c4e3.** Each of these is an exception that the old text did not have.
+
+| Promise | The new text |
+|---|---|
+| P5, that one direct read shows one version | Not of a growing file on some kernels, nor if `fcntl` has set the flag. |
+| P7, that the mappings of dropped writes give `SIGBUS` | A failed mapping can use pages that others bring in, and its later stores are then saved. |
+| P16, that only a lost lock's holders get `EIO` | Any program counts as one while the machine lacks the memory to look at it, and so does one that has the file open behind a stuck `execve`. Root counts as every user, so its killed job's writes can be dropped. |
+| A locked file stays in step with its journal | Stores to a mapped journal count only once Linux has written them back. |
+| P14, that history beyond the reserve fails no save | No snapshot goes while any shard is silent, and a save waits only 40 s. |
+| Deleting on full disks makes room | Not until it has made up for a restore or a raised reserve, nor for small files until their shard's reserve is used up. |
+| A save in place on a full cluster usually leaves the old version in the history | Only if that fits the reserve, where it had to fit the rest of the history. |
+
+Other changes refuse more, with a clear error: `touch -d` no longer accepts a marked file, a restore leaves files that may be amid a save or have become more readable, a backup refuses NTFS, FAT and NFSv4, and Berkeley DB must be recovered after a loss.
+
+## An eviction by the host
+| Test | Change | Verdict |
+|---|---|---|
+| N168, `scrub_reads_only_memory.py` | If the cached store has lost its pages, and so has a file that no node uses, the two passes are measured again ([N861](bugs/N860-N861-two-cases-that-failed-once.md)). Its bounds are the same, and it still fails if only the store's pages go. | To be checked. |
 
 ## The emulated clock raced while the guest waited for a file
 At 8a9487c8, `so_it_is_on_linux_6_12` failed in a whole run: `larkfs keygen` gave "no answer in 120s". Nothing had hung. The guest powered down at 273 s of its own clock, in a suite that took 172 s.

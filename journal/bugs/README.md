@@ -434,6 +434,7 @@ The *first audit of the code* is the [hostile reading of `d214d2e`](../open-bugs
 - [N153](N153-restore-trips-a-quota.md): A restore's spare copy takes its tree over the quota.
 - [N167](N167-status-says-lost-after-the-data-is-back.md): Status says `lost` for minutes after the data is back.
 - [N168](N168-the-scrub-reads-only-memory.md): The scrub reads the page cache, and not the disk.
+- [N860 and N861](N860-N861-two-cases-that-failed-once.md): `accept-loss` called lost files unavailable if a manager changed, and a case blamed the scrub for the host's eviction.
 - [N170](N170-a-full-btrfs-disk-keeps-a-node-down.md): A node cannot restart on a full btrfs disk.
 - [N171](N171-a-user-cannot-restore-read-only-files.md): A user cannot restore their own read-only files.
 - [N173](N173-the-configuration-is-misread.md): The configuration file is misread in silence.
