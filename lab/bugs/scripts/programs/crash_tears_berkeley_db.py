@@ -1,6 +1,7 @@
 """A node's crash drops pages that Berkeley DB has evicted, which its regions call clean. Every synced commit must stay.
 
 A new program comes while the first is still in the environment, or with `later`, afterwards. It runs no recovery.
+With `together` too, four come at once.
 """
 
 import sys
@@ -27,6 +28,8 @@ def case(cluster):
     sys.executable = "/usr/bin/python3"
     here, there = cluster.mounts[:2]
     first, second, checker = Program(), Program(), Program()
+    newcomers = [second] + [Program() for _ in range(3 if "together" in sys.argv else 0)]
+    assert all(it("import bsddb3") is None for it in newcomers), "no python3-bsddb3"
     first(OPEN.format(here, 0))
     first(f"put(b'1', range({KEYS})), env.txn_checkpoint()")
     # A region that loses stores of its own is of no use to a new program anyway.
@@ -40,9 +43,10 @@ def case(cluster):
         probe = f"with open('{here}/__db.001') as region: fcntl.flock(region, fcntl.LOCK_EX)"
         assert cluster.wait(lambda: second(probe) is None), "the region's lock has not gone"
     work = f"exec({OPEN.format(here, 0)!r}); seen = takes().count(b'2'); put(b'2', [0]); env.txn_checkpoint()"
-    ended = second(f"try: {work}\nexcept Exception as error: seen = str(error)")
-    print(f"of {KEYS} keys with take 2, a new program sees:", ended or second("seen"))
-    end(first, second)
+    for program in newcomers:
+        program.begin(f"try: {work}\nexcept Exception as error: seen = str(error)")
+    print(f"of {KEYS} keys with take 2, new programs see:", [it.end() or it("seen") for it in newcomers])
+    end(first, *newcomers)
     # It is refused until the other machine has heard that its programs have gone.
     checker(f"""while True:
     try: exec({OPEN.format(there, "B.DB_RECOVER")!r}); break

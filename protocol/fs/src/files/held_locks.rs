@@ -82,6 +82,8 @@ pub(crate) struct Holding {
     pub is_left_behind: bool,
     /// It counts only while a lock is exclusive.
     pub halt: Halt,
+    /// A region's lock is taken first, and only then is it known whether its program may enter.
+    pub is_admitted: bool,
 }
 
 impl Holding {
@@ -97,6 +99,7 @@ impl Holding {
             has_dropped_writes: false,
             is_left_behind: false,
             halt: Halt::No,
+            is_admitted: false,
         }
     }
 

@@ -104,14 +104,17 @@ impl Locks {
         Err(Refusal::LocksFull.into())
     }
 
-    /// For a handle that has just joined a region.
-    pub async fn check_region_is_whole(&self, handle: Handle) -> Result<()> {
+    /// For a handle that has just taken a region's lock. Others that have it may be about to be refused themselves.
+    pub async fn admit_to_region(&self, handle: Handle, is_creator: bool) -> Result<()> {
         let file = self.files.opened(handle)?.file().clone();
-        let is_first = file.locks.borrow().all().all(|(_, it)| it.handle == handle);
-        if is_first && self.writer.gather_writes(file.ino).await?.is_some() {
+        let is_in_use = file.locks.borrow().all().any(|(_, it)| it.is_admitted && !it.is_lost);
+        let is_marked = !is_creator && !is_in_use && self.writer.gather_writes(file.ino).await?.is_some();
+        if is_marked || file.sharing.get() == Sharing::Spoilt {
             tracing::warn!(ino = %file.ino, "an environment of Berkeley DB may have lost writes, and needs a recovery");
             return Err(Refusal::LocksFull.into());
         }
+        let owner = Lock::on_region(handle.0, false).owner;
+        file.locks.borrow_mut().of_mut(owner).into_iter().for_each(|it| it.is_admitted = true);
         Ok(())
     }
 

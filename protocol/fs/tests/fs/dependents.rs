@@ -176,3 +176,20 @@ fn writes_of_a_thread_that_has_ended_stop_only_the_job_that_has_their_file() {
     let_all_be_saved(&world);
     assert_eq!(jobs.map(|it| it.write(FILE)), [Err(Error::LockLost), Ok(())]);
 }
+
+#[test]
+fn programs_that_come_together_are_all_refused_a_spoilt_region() {
+    let (world, ws) = cluster(6, 5);
+    let job = Job::start(&ws, JOB, "old".into());
+    let region = job.files[FILE];
+    job.run(async |fs, [file, _]| fs.join_region(file, false).await).and(job.write(JOURNAL)).unwrap();
+    job.lose_writes(JOURNAL);
+    let_all_be_saved(&world);
+    job.run(async |fs, [file, _]| fs.release(file));
+    let_all_be_saved(&world);
+    let joined = ws[4].run(async move |fs| {
+        let join = async |_| fs.join_region(fs.open(region, Access::ReadWrite).await?, false).await;
+        futures::future::join_all((0..4).map(join)).await
+    });
+    assert_eq!(joined, [Err(Refusal::LocksFull.into()); 4]);
+}
