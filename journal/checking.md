@@ -1901,6 +1901,13 @@ A model that wrote none of these changes read each. Only the handshake's test wa
 | `no_connection_is_made_with_altered_levels_once_either_end_has_reached_level_8`, and the tests of `dialect.rs` | Level 9 is this build's own, so the next level is 10. A fall to level 8 is tried too. | The tests of `dialect.rs` are stricter: each old row has its like one level up, and level 8 must have its pinned fingerprint. The handshake's test was **looser** by one alteration, which keeps the newest level and changes only the range. That is back, as `[9, 3]`. |
 | `linked_names_return.py`, `lost_shards.py` | They choose which nodes stay, so that the council and a shard are sure to be lost. | As strict. As many nodes go, and the demands are the same. Runs in which the root's shard is lost too are no longer drawn by chance. |
 | `restored_file_has_a_wrong_count_of_blocks.py` | The snapshot follows the new size's being seen elsewhere, and not 50 ms. | As strict. The bound is the same, and in three runs of three the truncation had yet to return. Neither form demands that. |
+| The model of Linux in `lab/kernel` | Before 6.16 a write-back is a copy, which `close`, `fsync`, `fallocate` and direct I/O hold back. No write-back dies with the errand that has caused it. | To be checked. |
+| `no_mix_of_calls_makes_a_circle` | An old kernel's `O_RDWR` descriptor no longer excuses a long wait. | To be checked. It is meant to be stricter. |
+| `a_file_whose_writer_has_just_gone_gets_no_new_name_until_an_fsync_has_said_why` | A given time must now leave the mark, and a plain `touch` clear it (N609). | To be checked. |
+| `no_connection_is_made_with_altered_levels_once_either_end_has_reached_level_8`, and the tests of `dialect.rs` | Level 9 is this build's own, so the next level is 10. A fall to level 8 is tried too. | To be checked. |
+| `linked_names_return.py`, `lost_shards.py` | They choose which nodes stay, so that the council and a shard are sure to be lost. | To be checked. |
+| `restored_file_has_a_wrong_count_of_blocks.py` | The snapshot follows the new size's being seen elsewhere, and not 50 ms. | To be checked. |
+| `a_file_with_no_cached_writer_keeps_its_pages`, and the other tests in `remnants.rs` | The first is now `a_file_that_has_had_no_cached_write_keeps_its_pages`. The others' file has had a write before the killed one. None of them was ever released. | Weaker for a file's first write, which has two tests of its own. One is expected to fail ([N811](bugs/N811-N812-N831-N832-N833-a-purge-harmed-bystanders.md)). |
 | The cases and the model's tests of twins | They went with [their code](twins.md#their-removal). | No replacement is needed. |
 | `scripts/on-kernel` | An idle guest's clock follows the host's, where it leapt to its next timer. | As strict. No scenario or limit has changed. |
 

@@ -15,7 +15,7 @@ Before 7.3, `fuse_send_write_pages` also marks a failed write's pages as unfille
 
 ## Fix
 1. **A missing request is noticed** by the gap in Linux's numbers, at the next request (`mount/numbers.rs`). The keeper's answers and a restart leave gaps too.
-2. **Every file that has a cached writer is then purged** of its pages (`vfs/writes/remnants.rs`). So is one whose killed write the node gives up. Reads and closes wait for that. A dirty page is written back, so that the killed write takes effect there.
+2. **Every open file that has had a cached write is then purged** of its pages (`vfs/writes/remnants.rs`). At first every file that could have had one was, which [harmed bystanders](N811-N812-N831-N832-N833-a-purge-harmed-bystanders.md). So is one whose killed write the node gives up. Reads and closes wait for that. A dirty page is written back, so that the killed write takes effect there.
 3. **Until then, a fill of one page is vetted.** An errand calls `sync_file_range` on that page, which returns at once unless it is dirty. Only then is the fill answered, or may a sweep go round it. If the errand sleeps on the page's lock, the fill is refused.
 4. **The purge holds the answers to write-backs for up to 40 ms.** A drop unmaps all pages first, so a busy storer would ask for its own dirty page, and be refused. Now it waits in `page_mkwrite`, and finds the page clean.
 5. **A page that a sweep has gone round keeps a drop waiting.** The next write to a part of an unfilled page keeps it locked, and does not fill it. If such a page is dirty and outlasts a recall, the file is fenced.
@@ -30,8 +30,8 @@ Before 7.3, `fuse_send_write_pages` also marks a failed write's pages as unfille
 | Answer the fill with the page's own bytes | Debian's kernels no longer hand an unfilled page to `FUSE_NOTIFY_RETRIEVE`. |
 
 ## Cost
-Any program that is killed with a request in the queue, on any file, makes its machine drop the pages of all files that are open for cached writes. That is those with `O_RDWR`, and on some kernels those with `O_WRONLY`. A purge that finds stores opens its file, which breaks a write lease (N483).
-A warm scan of 64 MiB through `O_RDWR` took 15 ms, and 211 ms after such a kill, in one run on a busy host. Through `O_RDONLY` it took 10 ms both times. A file is purged at most every 20 ms, and 32 files at once.
+Any program that is killed with a request in the queue, on any file, makes its machine drop the pages of all open files that have had a cached write. Those are writes through `O_RDWR`, and on some kernels through `O_WRONLY`. A purge that finds stores opens its file, which breaks a write lease (N483).
+A warm scan of 64 MiB through `O_RDWR` took 15 ms, and 211 ms after such a kill, in one run on a busy host, before files that had only been read were spared. Through `O_RDONLY` it took 10 ms both times. A file is purged at most every 20 ms, and 32 files at once.
 Plain use, with creations and removals, left no gap on 6.1, 6.12 or 7.3, and then nothing is paid. No format changes.
 
 ## A hang that the fix brought

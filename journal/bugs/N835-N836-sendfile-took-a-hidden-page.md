@@ -14,7 +14,7 @@ Found by an independent test of the fixes to mappings. 40c8c4e3 has N835. N836 c
 
 **Cost.** A copy from such a file now waits for the save of its hidden pages, as a load does. Meanwhile all reads on that machine still pass through the bar, and sweeps call no witnesses. That time was not measured. Nothing changes outside a lapse.
 
-**What is left.** Only the keeper that hid the pages knows of them. If it is replaced during the lapse, its successor does not wait for them. That is by reading, and has not been tried. A keeper that is replaced already fails the calls that it holds ([N391](../../docs/known-issues.md)).
+**What is left is N838.** Only the keeper that hid the pages knows of them. If it is replaced during the lapse, its successor does not wait for them. That is by reading, and has not been tried. A keeper that is replaced already fails the calls that it holds ([N391](../../docs/known-issues.md)).
 
 **Tests.** The case `copy_of_a_hidden_page.py`, with and without `anchor`. Each form failed in three runs of three before the fix.
 

@@ -480,7 +480,12 @@ The *first audit of the code* is the [hostile reading of `d214d2e`](../open-bugs
 - [N694](N694-listing-a-busy-directory.md): Listing a busy directory is slow, and holds its writers up.
 - [N696](N696-status-is-degraded-under-load.md): Status says `degraded` under plain load.
 - [N700](N700-children-count-as-mappings.md): A reader's children hold up a later save.
-- [N702](N702-a-write-walks-all-handles.md): Each cached write walks all open handles.
+- [N702, N834](N702-N834-a-write-walked-all-handles.md): Each cached write walked all open handles.
+- [N730](N730-the-last-release-could-not-be-upgraded.md): The last release could not be upgraded.
+- [N811, N812, N831, N832, N833](N811-N812-N831-N832-N833-a-purge-harmed-bystanders.md): A purge harmed bystanders.
+- [N820, N821, N822, N823](N820-N821-N822-N823-an-import-and-its-sources.md): An import misjudged its source.
+- [N824](N824-a-backup-parted-a-file-with-many-names.md): A backup parted a file with many names.
+- [N830](N830-a-restart-repeated-an-old-fence.md): A restart killed a healthy job beside a failed descriptor.
 - [N723](N723-an-open-file-escapes-its-quota.md): After a restart, an open file escapes its quota.
 - [N726](N726-a-copy-is-refused-after-a-stop.md): `copy_file_range` gives `EPERM` after a clean stop and start.
 - [N705](N705-an-exited-mover-kept-its-turn.md): Renames waited for programs that had exited.

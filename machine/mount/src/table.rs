@@ -23,7 +23,7 @@ pub struct Entry {
     pub dir: PathBuf,
     /// The directory of the file system that is mounted there. Only a bind mount has another than `/`.
     pub root: PathBuf,
-    pub(crate) device: u64,
+    pub device: u64,
     file_system: Vec<u8>,
 }
 

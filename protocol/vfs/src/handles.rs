@@ -19,6 +19,7 @@ pub(crate) struct Handles {
     notes: Notes,
     open: RefCell<BTreeMap<Fh, (OpenHandle, Option<Noted>)>>,
     opening: RefCell<BTreeMap<Fh, Option<Noted>>>,
+    by_file: RefCell<BTreeMap<(Vnode, Fh), OpenFlags>>,
     inherited: RefCell<BTreeSet<(Vnode, Fh)>>,
 }
 
@@ -45,14 +46,15 @@ impl OpenFlags {
 
 impl Handles {
     pub fn new(client: &Client, notes: Notes) -> Handles {
-        let (open, opening, inherited) = Default::default();
-        Handles { client: client.clone(), notes, open, opening, inherited }
+        let (open, opening, by_file, inherited) = Default::default();
+        Handles { client: client.clone(), notes, open, opening, by_file, inherited }
     }
 
     pub fn inherit(&self, open: OpenHandle, noted: Noted) {
         let access = (!open.is_directory).then(|| open.flags.access.into());
         self.client.as_user(open.uid).inherit_handle(open.fh.handle(), open.vnode.ino(), access);
         self.open.borrow_mut().insert(open.fh, (open, Some(noted)));
+        self.by_file.borrow_mut().insert((open.vnode, open.fh), open.flags);
         self.inherited.borrow_mut().insert((open.vnode, open.fh));
     }
 
@@ -66,6 +68,7 @@ impl Handles {
             self.opening.borrow_mut().insert(open.fh, self.notes.write(&Note::Opening(open.fh)));
         }
         self.open.borrow_mut().insert(open.fh, (open, self.notes.write(&Note::Open(open))));
+        self.by_file.borrow_mut().insert((vnode, open.fh), flags);
         open.fh
     }
 
@@ -91,7 +94,15 @@ impl Handles {
     }
 
     pub fn has_any(&self, vnode: Vnode, matches: impl Fn(OpenFlags) -> bool) -> bool {
-        self.open.borrow().values().any(|(open, _)| open.vnode == vnode && matches(open.flags))
+        self.find(vnode, matches).is_some()
+    }
+
+    fn find(&self, vnode: Vnode, matches: impl Fn(OpenFlags) -> bool) -> Option<Fh> {
+        let by_file = self.by_file.borrow();
+        by_file
+            .range((vnode, Fh(0))..=(vnode, Fh(u64::MAX)))
+            .find(|&(_, &flags)| matches(flags))
+            .map(|(&(_, fh), _)| fh)
     }
 
     /// An earlier process may have found the kernel less able.
@@ -102,12 +113,12 @@ impl Handles {
     }
 
     pub fn any_writer(&self, vnode: Vnode) -> Option<Fh> {
-        let writes = |open: &&OpenHandle| open.vnode == vnode && open.flags.access != AccessMode::ReadOnly;
-        self.open.borrow().values().map(|(open, _)| open).find(writes).map(|open| open.fh)
+        self.find(vnode, |flags| flags.access != AccessMode::ReadOnly)
     }
 
     pub fn remove(&self, fh: Fh) {
         let Some((open, _)) = self.open.borrow_mut().remove(&fh) else { return };
+        self.by_file.borrow_mut().remove(&(open.vnode, fh));
         self.inherited.borrow_mut().remove(&(open.vnode, fh));
         self.opening.borrow_mut().remove(&fh);
         if open.is_directory { self.client.releasedir(fh.handle()) } else { self.client.release(fh.handle()) }

@@ -99,6 +99,8 @@ pub enum Note {
         opener: u32,
         has_opened: bool,
     },
+    /// From level 9. The open file's pages may still show writes that have been dropped.
+    Fencing(Vnode),
 }
 
 /// A directory, and a name in it. The name is empty if it is too long.

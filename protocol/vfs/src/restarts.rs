@@ -6,7 +6,7 @@ use std::collections::{BTreeMap, BTreeSet};
 
 use larkfs_fs::{Kind, Name};
 
-use crate::ids::{Fh, Vnode};
+use crate::ids::Vnode;
 use crate::notes::{Heritable, Note, Noted};
 use crate::pages::WHOLE_FILE;
 use crate::renames::{Found, Kept};
@@ -21,7 +21,7 @@ impl Vfs {
         let (mut bookmarks, mut directories) = (BTreeMap::new(), BTreeMap::new());
         let (mut written, mut will_ask, mut readers) = (Vec::new(), Vec::new(), Vec::new());
         let (mut cuts, mut former_ends, mut lookups) = (Vec::new(), Vec::new(), Vec::new());
-        let mut refreshers = Vec::new();
+        let (mut refreshers, mut fencing) = (Vec::new(), Vec::new());
         let unanswered = BTreeSet::from_iter(notes.iter().filter_map(|(note, _)| match *note {
             Note::Opening(fh) => Some(fh),
             _ => None,
@@ -53,6 +53,7 @@ impl Vfs {
                 Note::Refresher { vnode, size, thread, process } => {
                     refreshers.push((vnode, size, thread, process, noted))
                 }
+                Note::Fencing(vnode) => fencing.push((vnode, noted)),
                 Note::Twin { .. } | Note::Passed { .. } => {}
                 Note::FormerEnds(vnode, least, most) => former_ends.push((vnode, least..=most, noted)),
                 Note::RefusedRegion(region, thread) => self.refused_regions.add(region, thread, Some(noted)),
@@ -115,12 +116,9 @@ impl Vfs {
         self.last_lookups.inherit(lookups);
         self.inherit_bookmarks(bookmarks);
         self.client.inherit(of_client.iter().map(|&(note, _)| note).collect());
-        // The earlier process may have died before it had dropped the pages that show their lost writes.
-        let failed = of_client.iter().filter_map(|(note, _)| match note {
-            larkfs_fs::Note::Failed { handle, .. } => self.handles.vnode(Fh(handle.0)).map(Vnode::ino),
-            _ => None,
-        });
-        BTreeSet::from_iter(failed).into_iter().for_each(|ino| self.fence(ino));
+        for (vnode, _noted) in fencing {
+            self.pages.of(vnode).into_iter().for_each(|pages| self.fence_pages(pages));
+        }
         self.revoke_inherited_loans(named.iter().map(|&(vnode, _)| vnode).collect());
         let vfs = self.shared();
         self.host.spawn(async move {

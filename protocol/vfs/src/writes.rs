@@ -173,6 +173,7 @@ impl Vfs {
         let _locked = pages.writing.former_ends.begin_request();
         self.note_locked(vnode);
         let _arriving = is_cached.then(|| {
+            pages.writing.remnants.note_cached_write();
             (
                 pages.begin_write(aim.clone()),
                 Stores::ignore(&pages, aim.clone()),
@@ -465,8 +466,7 @@ impl Vfs {
         self.note_close(&pages, fh);
         pages.writing.closes.note(fh, origin.thread);
         pages.writing.contest.end();
-        // Once a killed writer has ended, its bytes are either in the file or gone.
-        pages.writing.remnants.purged().await;
+        self.remove_remnants(&pages, origin.thread).await;
         self.hear_witnesses(&pages).await;
         let owner = LockOwner { family: LockFamily::Fcntl, id: lock_owner };
         let handle = self.handle_after_stores(vnode, fh).await;

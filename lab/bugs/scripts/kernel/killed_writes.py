@@ -5,6 +5,7 @@
 | `bytes` | The mapping shows what the file has. |
 | `store` | A later store survives a `read`. That shows only before Linux 7.3. |
 | `witness` | The killed bytes do not pass for direct input, which would fail the file when another machine writes it. |
+| `first` | With the first two: it is the file's first write, and the job closes the file as it dies. |
 | `copy` | An earlier store survives a `sendfile` that the node hears of first. That shows only before Linux 7.3. |
 """
 
@@ -31,13 +32,14 @@ def await_sleep(process: int) -> None:
 def kill_a_write(cluster: Cluster, owner: Program, writer: Program, copier: Program) -> bool:
     """False if Linux has made the write wait before it got to the page, as beside one of the node's own calls."""
     node = cluster.processes[0].pid
-    assert writer("os.pwrite(file, b'w', 4096)") == 1, "a plain write has failed"
+    assert "first" in sys.argv or writer("os.pwrite(file, b'w', 4096)") == 1, "a plain write has failed"
     if "copy" in sys.argv:
         owner("pages[0] = ord('S')")
     owner("pages[0]")
     os.kill(node, signal.SIGSTOP)
     os.waitpid(node, os.WUNTRACED)
-    job = writer(f"{CLONE} or (os.pwrite(file, b'k', {KILLED_AT}), os._exit(0))")
+    start = "os.fork()" if "first" in sys.argv else CLONE
+    job = writer(f"{start} or (os.pwrite(file, b'k', {KILLED_AT}), os._exit(0))")
     await_sleep(job)
     is_in_page = owner(f"pages[{KILLED_AT}]", 0.5)
     os.kill(job, signal.SIGKILL)

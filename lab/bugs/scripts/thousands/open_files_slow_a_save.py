@@ -1,4 +1,4 @@
-"""N702: a job has 10,000 descriptors of other files, and another saves in calls of 4 KiB through `O_RDWR`.
+"""N702, N834: a job has 10,000 descriptors of other files, and another saves in calls of 4 KiB through `O_RDWR`.
 
 It shows if the save takes over twice as long as on a machine without them. With `control` none is opened.
 """

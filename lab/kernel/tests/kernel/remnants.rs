@@ -15,7 +15,7 @@ fn open(station: &Workstation, path: &'static str) -> Rc<File> {
 }
 
 /// `calls` get a descriptor whose first page is mapped. Returns that page as a mapping and as another machine then have it.
-fn with_mapped_page(is_recent: bool, calls: impl AsyncFnOnce(&File) + 'static) -> [Vec<u8>; 2] {
+fn with_unwritten_page(is_recent: bool, calls: impl AsyncFnOnce(&File) + 'static) -> [Vec<u8>; 2] {
     let (world, stations) = cluster_with(Settings { is_recent, ..Settings::default() });
     let (here, there) = (&stations[HERE], &stations[0]);
     there.save("file", [9; 2 * PAGE]);
@@ -28,6 +28,33 @@ fn with_mapped_page(is_recent: bool, calls: impl AsyncFnOnce(&File) + 'static) -
     world.run_for(WHILE);
     let mapped = here.on(&file, async |it| it.load(0, PAGE).await.unwrap());
     [mapped, there.on(&there.open("file"), async |it| it.read(0, PAGE).await.unwrap())]
+}
+
+/// The same, for a file that has had a write.
+fn with_mapped_page(is_recent: bool, calls: impl AsyncFnOnce(&File) + 'static) -> [Vec<u8>; 2] {
+    with_unwritten_page(is_recent, async |it| {
+        it.write(PAGE as u64, vec![9]).await.unwrap();
+        it.load(0, 1).await.unwrap();
+        calls(it).await
+    })
+}
+
+#[larkfs_bugs::open(N811, "its bytes have stayed")]
+#[test]
+fn the_bytes_of_a_first_write_do_not_stay_although_its_thread_closes_nothing() {
+    let pages = with_unwritten_page(true, async |it| it.write_and_be_killed(KILLED_AT, vec![7]).await);
+    assert!(pages == [[9; PAGE]; 2], "its bytes have stayed");
+}
+
+#[test]
+fn a_read_just_after_a_first_write_wipes_out_no_store() {
+    let [mapped, saved] = with_unwritten_page(false, async |it| {
+        it.store(0, &[1]).await.unwrap();
+        it.write_and_be_killed(KILLED_AT, vec![7]).await;
+        let read = it.read(0, 1).await;
+        assert!(read == Ok(vec![1]) || read == Err(Error::Interrupted));
+    });
+    assert!(saved[0] == 1 && mapped == saved);
 }
 
 #[test]
@@ -109,6 +136,7 @@ fn a_dirty_page_that_it_keeps_locked_undoes_no_later_save() {
         let (here, there) = (&stations[HERE], &stations[0]);
         there.save("file", [9; PAGE]);
         let file = open(here, "file");
+        here.on(&file, async |it| it.write(0, vec![9]).await.and(it.fsync().await).unwrap());
         here.on(&file, async |it| it.store(1, &[1]).await.unwrap());
         world.isolate(&here.computer);
         let writer = file.clone();
@@ -125,14 +153,17 @@ fn a_dirty_page_that_it_keeps_locked_undoes_no_later_save() {
 }
 
 #[test]
-fn a_file_with_no_cached_writer_keeps_its_pages() {
+fn a_file_that_has_had_no_cached_write_keeps_its_pages() {
     let (world, stations) = cluster_with(Settings::default());
     let here = &stations[HERE];
-    ["written", "read", "log"].into_iter().for_each(|path| stations[0].save(path, [9; PAGE]));
+    ["written", "read", "mapped", "log"].into_iter().for_each(|path| stations[0].save(path, [9; PAGE]));
     let (written, read) = (open(here, "written"), here.open("read"));
     let _log = here.run(async |it| it.open("log", flags(AccessMode::WriteOnly)).await.unwrap());
     here.on(&read, async |it| drop(it.load(0, 1).await.unwrap()));
+    let mapped = open(here, "mapped");
+    here.on(&mapped, async |it| it.store(0, &[1]).await.unwrap());
     here.on(&written, async |it| {
+        it.write(0, vec![9]).await.unwrap();
         it.write_and_be_killed(KILLED_AT, vec![7]).await;
         it.fsync().await.unwrap()
     });

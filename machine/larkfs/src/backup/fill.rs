@@ -189,10 +189,11 @@ impl Fill<'_> {
         let (place, attr) = (self.tree.place(&file.path)?, &file.version.attr);
         let origin = file.origin.as_ref().filter(|origin| self.plan.may_share(attr.ino, origin));
         let share = || fs::hard_link(&*self.previous?.place(origin?).ok()?, &*place).ok();
-        if share().is_some() {
-            Ok(())
-        } else if attr.nlink > 1 {
+        let is_shared = share().is_some();
+        if attr.nlink > 1 {
             self.linked.borrow_mut().entry(attr.ino).or_default().push(file);
+            Ok(())
+        } else if is_shared {
             Ok(())
         } else if let Ok(found) = place.symlink_metadata() {
             self.note([&file.path], check_time(&found, &file)).map(drop)
@@ -235,6 +236,16 @@ impl Fill<'_> {
         let groups = self.linked.take();
         let present =
             |it: &Item| self.tree.place(&it.path).ok().filter(|place| place.symlink_metadata().is_ok());
+        // The file that some of its names have got may have no room for more links, since every generation has its own.
+        for names in groups.values() {
+            if let Some(first) = names.iter().find_map(present)
+                && let Some(rest) = names.iter().find(|it| present(it).is_none())
+                && let Ok(place) = self.tree.place(&rest.path)
+                && fs::hard_link(&*first, &*place).is_err_and(|it| it.kind() == io::ErrorKind::TooManyLinks)
+            {
+                names.iter().filter_map(present).try_for_each(|place| remove(&place))?;
+            }
+        }
         let absent = groups.values().filter(|names| names.iter().find_map(present).is_none());
         let copies = stream::iter(absent).map(Ok);
         copies.try_for_each_concurrent(FILES_AT_ONCE_MAX, |names| self.copy(names)).await?;

@@ -7,6 +7,7 @@ use std::path::Path;
 
 use anyhow::{Context, Result, bail, ensure};
 use larkfs_meta::Kind;
+use larkfs_mount::table as mount_table;
 use pollster::block_on;
 
 use super::restore::Located;
@@ -37,7 +38,7 @@ pub fn run(
     }
     let dest = dest.canonicalize().with_context(|| format!("cannot find {}", printable(dest)))?;
     ensure!(
-        !source.starts_with(&dest) && !dest.starts_with(&source),
+        !overlap(&source, &dest) && !overlap_by_mounts(&source, &dest)?,
         "one of the two directories is inside the other"
     );
     let (Located { via, .. }, top) = block_on(Located::find_existing(&dest, json))?;
@@ -50,6 +51,24 @@ pub fn run(
         Summary { extra_names: 1.., .. } | Summary { has_foreign_acls: true, .. } => Exit::Warning,
         _ => Exit::Ok,
     })
+}
+
+fn overlap(one: &Path, other: &Path) -> bool {
+    one.starts_with(other) || other.starts_with(one)
+}
+
+/// A bind mount, at the source or below it, can show a part of the destination's file system under another path.
+fn overlap_by_mounts(source: &Path, dest: &Path) -> Result<bool> {
+    let mounts = mount_table::read()?;
+    let mount_of = |path: &Path| {
+        mounts.iter().rev().filter(|it| path.starts_with(&it.dir)).max_by_key(|it| it.dir.as_os_str().len())
+    };
+    let inside = |path: &Path| {
+        mount_of(path).and_then(|it| Some((it.device, it.root.join(path.strip_prefix(&it.dir).ok()?))))
+    };
+    let Some((device, dest)) = inside(dest) else { return Ok(false) };
+    let below = mounts.iter().map(|it| &*it.dir).filter(|it| it.starts_with(source));
+    Ok(below.chain([source]).filter_map(inside).any(|(of, path)| of == device && overlap(&path, &dest)))
 }
 
 /// A mirror of a bare mount point, or of a new disk, would be empty.

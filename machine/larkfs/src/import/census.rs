@@ -1,6 +1,7 @@
 //! Walks of the source alone. The first finds how much there is, and which files have several names in it. The last finds
 //! what has changed since the first.
 
+use std::collections::BTreeMap;
 use std::ffi::OsString;
 use std::fs::Metadata;
 use std::io;
@@ -20,20 +21,37 @@ use super::{Part, pool};
 use crate::tree::Tree;
 
 const NAMES_PER_JOB_MAX: usize = 256;
+const COARSE_NANOS: i64 = 10_000_000;
 /// Changes that are closer together may leave the same change time: on most file systems, and on those that keep whole seconds.
 const TICK_MAX: Duration = Duration::from_millis(20);
 const COARSE_TICK_MAX: Duration = Duration::from_secs(2);
-const COARSE_NANOS: i64 = 10_000_000;
 
 #[derive(Default)]
 pub struct Census {
-    /// Of every name, in order.
-    fingerprints: Vec<Fingerprint>,
+    /// Of every name on a file system that keeps change times, in order.
+    dated: Vec<Fingerprint>,
+    /// Of the others.
+    undated: Vec<Fingerprint>,
     /// A hash for each name of a file that has several, in order. Every file of a backup has, so this must be small.
     linked: Vec<u64>,
     has_whole_seconds: bool,
-    /// One that keeps none shows coarse modification times in their place, as FAT, SquashFS and SSHFS do.
-    pub has_change_times: bool,
+}
+
+/// What the first walk has seen of one file system.
+struct Volume {
+    fingerprints: Vec<Fingerprint>,
+    /// One that keeps none shows modification times in their place, as FAT, SquashFS and SSHFS do.
+    has_change_times: bool,
+    /// Linux's own such file systems have coarse times, but a FUSE server can show any.
+    may_be_fuse: bool,
+}
+
+impl Volume {
+    fn at(tree: &Tree, path: &Path) -> Volume {
+        let kind = tree.place(path).ok().and_then(|it| rustix::fs::statfs(&*it).ok());
+        let may_be_fuse = kind.is_none_or(|it| it.f_type == libc::FUSE_SUPER_MAGIC);
+        Volume { fingerprints: Vec::new(), has_change_times: false, may_be_fuse }
+    }
 }
 
 fn hash_of_links(found: &Metadata) -> u64 {
@@ -43,7 +61,7 @@ fn hash_of_links(found: &Metadata) -> u64 {
 impl Census {
     /// Any change that is made after this has returned gives its name a fingerprint that is not in it.
     pub fn take(tree: &Tree, part: Part, report: &Report) -> Result<Census> {
-        let census = Mutex::new(Census::default());
+        let census = Mutex::new((Census::default(), BTreeMap::<u64, Volume>::new()));
         visit_all(
             tree,
             |it| it.symlink_metadata(),
@@ -55,16 +73,26 @@ impl Census {
                     report.expect(1, size);
                 }
                 let fingerprint = Fingerprint::of(path, found);
-                let mut census = census.lock().unwrap_or_else(PoisonError::into_inner);
-                census.fingerprints.push(fingerprint);
+                let (census, volumes) = &mut *census.lock().unwrap_or_else(PoisonError::into_inner);
+                let volume = volumes.entry(found.dev()).or_insert_with(|| Volume::at(tree, path));
+                volume.fingerprints.push(fingerprint);
                 census.linked.extend((found.nlink() > 1 && !found.is_dir()).then(|| hash_of_links(found)));
                 census.has_whole_seconds |= found.ctime_nsec() == 0;
-                census.has_change_times |= found.ctime_nsec() % COARSE_NANOS != 0
+                volume.has_change_times |= !volume.may_be_fuse && found.ctime_nsec() % COARSE_NANOS != 0
                     || (found.ctime(), found.ctime_nsec()) != (found.mtime(), found.mtime_nsec());
             },
         )?;
-        let mut census = census.into_inner().unwrap_or_else(PoisonError::into_inner);
-        census.fingerprints.sort_unstable();
+        let (mut census, volumes) = census.into_inner().unwrap_or_else(PoisonError::into_inner);
+        for Volume { mut fingerprints, has_change_times, .. } in volumes.into_values() {
+            let all = if has_change_times { &mut census.dated } else { &mut census.undated };
+            // The longer list takes the shorter in, so that no large one is ever there twice.
+            if all.len() < fingerprints.len() {
+                std::mem::swap(all, &mut fingerprints);
+            }
+            all.extend(fingerprints);
+        }
+        census.dated.sort_unstable();
+        census.undated.sort_unstable();
         census.linked.sort_unstable();
         std::thread::sleep(if census.has_whole_seconds { COARSE_TICK_MAX } else { TICK_MAX });
         Ok(census)
@@ -72,7 +100,12 @@ impl Census {
 
     /// Whether a name still is as it was.
     pub fn has(&self, fingerprint: Fingerprint) -> bool {
-        self.fingerprints.binary_search(&fingerprint).is_ok()
+        self.is_dated(fingerprint) || self.undated.binary_search(&fingerprint).is_ok()
+    }
+
+    /// Whether any later change of that name's file would give it another fingerprint.
+    pub fn is_dated(&self, fingerprint: Fingerprint) -> bool {
+        self.dated.binary_search(&fingerprint).is_ok()
     }
 
     /// Whether a file may have further names in the tree. Fails if that can no longer be told.

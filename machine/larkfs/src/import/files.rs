@@ -195,7 +195,7 @@ impl Worker<'_> {
         let Pass { census, ledger, report, .. } = self.pass;
         match copy {
             _ if !census.has(original) => report.fail(path, CHANGED),
-            Some(copy) if census.has_change_times => ledger.add(original, copy),
+            Some(copy) if census.is_dated(original) => ledger.add(original, copy),
             _ => {}
         }
     }

@@ -167,7 +167,10 @@ impl Original {
 
     fn open_file(&self) -> Result<File> {
         let sparing_its_time = File::options().read(true).custom_flags(libc::O_NOATIME).open(&*self.held);
-        sparing_its_time.or_else(|_| File::open(&*self.held)).context("cannot read it")
+        let file = sparing_its_time.or_else(|_| File::open(&*self.held)).context("cannot read it")?;
+        // Linux sets the times as a `write` begins. On a local disk this waits for one that is under way, and a `read` does not.
+        data_from(&file, 0, 0)?;
+        rustix::fs::seek(&file, SeekFrom::Start(0)).context("cannot read it").map(|_| file)
     }
 }
 

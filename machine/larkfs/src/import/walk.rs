@@ -208,6 +208,11 @@ impl Worker<'_> {
         ensure!(original.found.is_dir(), CHANGED);
         let (names, like) = (list(&original.held).context("cannot list it")?, &original.version);
         let (present, is_own) = (provide(like)?, options.part.has(&path));
+        // A file system that is mounted here may be away just now, and back for the last walk.
+        let is_as_it_was = census.has(Fingerprint::of(&path, &original.found));
+        if !is_as_it_was {
+            report.fail(&path, CHANGED);
+        }
         let dir =
             Arc::new(Dir { path, ino: present.attr.ino, atime: like.attr.atime, mtime: like.attr.mtime });
         // Every part does this, since each fills the directory.
@@ -242,8 +247,7 @@ impl Worker<'_> {
         } else if options.deletes && !entries.is_empty() {
             // A listing that has overlapped a rename may lack a name.
             original.check_is_unchanged()?;
-            // A file system that was mounted here may have gone.
-            ensure!(!is_empty || census.has(Fingerprint::of(&dir.path, &original.found)), CHANGED);
+            ensure!(!is_empty || is_as_it_was, CHANGED);
             entries.keys().for_each(|name| self.note_mended(&child_path(&dir.path, name)));
             self.remove(&dir, entries.into_iter().collect())?;
         } else if !self.pass.is_verifying {

@@ -5,8 +5,11 @@
 //! and may be or become dirty. The next reader has such a page filled, which would wipe out its stores.
 //!
 //! The node hears only that some request is missing, and not even the question that Linux asks before a first write need have come.
-//! So it **purges** every file that has a cached writer. Until that has ended the file's pages are **doubted**, and a fill of one of
-//! them is refused unless the page is known to be clean.
+//! So it **purges** every open file that has had a cached write. Until that has ended the file's pages are **doubted**, and a fill of
+//! one of them is refused unless the page is known to be clean.
+//!
+//! A purge harms a program that reads into a mapping directly, or holds a lease. So a file that has had no such write is only doubted
+//! for a moment, and is purged if a killed program closes it.
 
 use std::cell::{Cell, RefCell};
 use std::collections::BTreeSet;
@@ -31,6 +34,8 @@ use crate::types::{AccessMode, OpenFlags};
 use crate::vfs::Vfs;
 
 const PURGES_AT_ONCE_MAX: usize = 32;
+/// Longer than a killed program mostly takes to close its files.
+const SUSPECTED_FOR: Duration = Duration::from_secs(1);
 const LOOK_INTERVAL: Duration = Duration::from_millis(5);
 /// At one look, the errand may only be passing some other lock.
 const LOOKS_AT_LOCK_MIN: u32 = 2;
@@ -62,6 +67,11 @@ impl Exposed {
 /// What is known of one file's.
 #[derive(Default)]
 pub(crate) struct Remnants {
+    has_had_write: Cell<bool>,
+    /// A request has gone missing since the last purge, and may have been the file's first write.
+    may_lack_first_write: Cell<bool>,
+    /// Those of the last [`SUSPECTED_FOR`].
+    suspicions: Cell<usize>,
     purges: Cell<usize>,
     /// One of them has yet to begin, and so serves for any further request that is missing.
     is_purge_due: Cell<bool>,
@@ -76,6 +86,10 @@ pub(crate) struct Remnants {
 }
 
 impl Remnants {
+    pub(super) fn note_cached_write(&self) {
+        self.has_had_write.set(true);
+    }
+
     pub fn may_exist(&self) -> bool {
         self.purges.get() > 0
     }
@@ -83,12 +97,14 @@ impl Remnants {
     /// Linux fills a page that it has already by itself, and a write keeps only one locked.
     pub fn is_doubted(&self, locked: &Range<u64>) -> bool {
         locked.end - locked.start == PAGE_BYTES
-            && (self.may_exist() || self.skipped.borrow().contains(&locked.start))
+            && (self.may_exist()
+                || self.suspicions.get() > 0
+                || self.skipped.borrow().contains(&locked.start))
     }
 
     /// Whether a request in hand may have the lock of a page that is dirty, or that an errand has found so and is still waiting for.
     pub(super) fn may_be_locked(&self) -> bool {
-        self.may_exist() || !self.skipped.borrow().is_empty()
+        self.may_exist() || self.suspicions.get() > 0 || !self.skipped.borrow().is_empty()
     }
 
     /// All pages count as gone, so another machine may change the file.
@@ -137,7 +153,28 @@ impl Vfs {
     /// A request that the kernel has queued will never arrive. This must be called before any later one is served.
     pub fn note_missing_request(&self) {
         self.host.meters().add("mount_requests_missing", 1);
-        self.exposed.files.borrow().iter().filter_map(|&it| self.pages.of(it)).for_each(|it| self.purge(&it));
+        let exposed = Vec::from_iter(self.exposed.files.borrow().iter().filter_map(|&it| self.pages.of(it)));
+        let (written, mut others): (Vec<_>, Vec<_>) =
+            exposed.into_iter().partition(|it| it.writing.remnants.has_had_write.get());
+        written.iter().for_each(|it| self.purge(it));
+        others.retain(|it| self.may_have_cached_writer(it));
+        for Remnants { may_lack_first_write, suspicions, .. } in others.iter().map(|it| &it.writing.remnants)
+        {
+            may_lack_first_write.set(true);
+            suspicions.update(|count| count + 1);
+        }
+        let end =
+            move |()| others.iter().for_each(|it| it.writing.remnants.suspicions.update(|count| count - 1));
+        self.host.spawn(self.host.sleep(SUSPECTED_FOR).map(end));
+    }
+
+    /// For a `close`. Once a killed writer has ended, its bytes are either in the file or gone.
+    pub(super) async fn remove_remnants(&self, pages: &Rc<FilePages>, closer: u32) {
+        let remnants = &pages.writing.remnants;
+        if remnants.may_lack_first_write.get() && self.kernel.has_died_of_signal(closer) {
+            self.purge(pages);
+        }
+        remnants.purged().await
     }
 
     pub(super) fn purge(&self, pages: &Rc<FilePages>) {
@@ -147,6 +184,7 @@ impl Vfs {
         // Remnants would pass for direct input.
         pages.writing.witnesses.forget(&WHOLE_FILE);
         let remnants = &pages.writing.remnants;
+        remnants.may_lack_first_write.set(false);
         if remnants.is_purge_due.replace(true) {
             return;
         }
@@ -203,7 +241,7 @@ impl Vfs {
     }
 
     /// The first step of a fill. Its page cannot become dirty while it is locked, and only a refusal leaves it as it is.
-    pub(crate) async fn vet_fill(&self, pages: &FilePages, request: &Locked) -> Result<()> {
+    pub(crate) async fn vet_fill(&self, pages: &Rc<FilePages>, request: &Locked) -> Result<()> {
         let page = request.bytes();
         if !pages.writing.remnants.is_doubted(&page) || !pages.writing.stores.has_mapper() {
             return Ok(());
@@ -227,6 +265,9 @@ impl Vfs {
         }
         tracing::warn!(ino = %pages.vnode().ino(), ?page, "a page was refused, since a write to it has failed and it has unsaved stores");
         self.host.meters().add("mount_dirty_pages_refused", 1);
+        if pages.writing.remnants.may_lack_first_write.get() {
+            self.purge(pages);
+        }
         Err(Error::Interrupted)
     }
 }
