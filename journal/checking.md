@@ -1908,7 +1908,8 @@ A model that wrote none of these changes read each. Only the handshake's test wa
 | `linked_names_return.py`, `lost_shards.py` | They choose which nodes stay, so that the council and a shard are sure to be lost. | To be checked. |
 | `restored_file_has_a_wrong_count_of_blocks.py` | The snapshot follows the new size's being seen elsewhere, and not 50 ms. | To be checked. |
 | `a_file_with_no_cached_writer_keeps_its_pages`, and the other tests in `remnants.rs` | The first is now `a_file_that_has_had_no_cached_write_keeps_its_pages`. The others' file has had a write before the killed one. None of them was ever released. | Weaker for a file's first write, which has two tests of its own. One is expected to fail ([N811](bugs/N811-N812-N831-N832-N833-a-purge-harmed-bystanders.md)). |
-| The cases and the model's tests of twins | They went with [their code](twins.md#their-removal). | No replacement is needed. |
+| `the_release_before_is_shown_its_own_level_and_fingerprint` | It is now `an_earlier_release_is_shown_its_own_level_and_fingerprint`, and tries level 8 too. | Stricter, as the tests of `dialect.rs` above. |
+| The cases and the model's tests of twins, such as `without_a_hidden_mount_no_vnode_is_taken_for_a_twin` | They went with [their code](twins.md#their-removal). | No replacement is needed. |
 | `scripts/on-kernel` | An idle guest's clock follows the host's, where it leapt to its next timer. | As strict. No scenario or limit has changed. |
 
 ## Verdicts on the changes since 40c8c4e3
@@ -1927,7 +1928,7 @@ A model that wrote none of the changes read every change to an existing test up 
 | `lab/bugs/run`, `bugs.rs`, `check.rs`, `kernel_cases.py` and `scripts/test` | Failures name themselves. | As strict. The same outcomes fail. No older case has changed its mark or class, but three new fixed ones (N662, N691, N810) run only in `make test-long`. |
 | `lab/programs/run` | `small_files` needs no installed programs. | As strict. |
 
-**Promises that the manual has narrowed since 40c8c4e3.** Each of these is an exception that the old text did not have.
+**Promises that the manual has narrowed since 40c8c4e3.** Each of these is an exception that the old text did not have. Those to P5, P7, P14 and P16 are now [open bugs](bugs/N813-N814-N815-N816-exceptions-that-fixes-left.md).
 
 | Promise | The new text |
 |---|---|

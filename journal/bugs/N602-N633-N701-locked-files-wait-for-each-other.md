@@ -25,7 +25,7 @@ Stores that are still only in the kernel's pages. To collect them before each co
 
 ## Cost
 One errand for each writing thread every half second, while two threads of one user have unsaved writes and one file is locked. A program that is no kin of a locked file's writers no longer has it saved first, which the manual never promised.
-N701's 200 writes now take no commit. The tester's script took 0.70 s with locks and 1.13 s without, on a crowded host. No format changes.
+N701's 200 writes now take no commit. The script that had shown it took 0.70 s with locks and 1.13 s without, on a crowded host. No format changes.
 
 ## Tests
 `lab/kernel/tests/kernel/journals.rs` has both circles. The client's `journals.rs` checks the order through a cut, for a written and a mapped journal, by the writer, its thread, its child, an ended thread and another job.

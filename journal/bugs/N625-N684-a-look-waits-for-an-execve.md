@@ -26,4 +26,4 @@ An `execve` that has the file open twice waits 0.3 s, while a lock is lost or in
 An errand that cannot open its file still passes for some answers, though no longer for the end of a write.
 
 ## Tests
-The scenarios of `execs.py`, which `make test-long` runs on 6.1.0-47. The testers' two scripts failed there before, and pass now. The client's `jobs.rs` has the failed look.
+The scenarios of `execs.py`, which `make test-long` runs on 6.1.0-47. The two scripts that had shown them failed there before, and pass now. The client's `jobs.rs` has the failed look.

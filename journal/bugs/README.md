@@ -483,6 +483,7 @@ The *first audit of the code* is the [hostile reading of `d214d2e`](../open-bugs
 - [N702, N834](N702-N834-a-write-walked-all-handles.md): Each cached write walked all open handles.
 - [N730](N730-the-last-release-could-not-be-upgraded.md): The last release could not be upgraded.
 - [N811, N812, N831, N832, N833](N811-N812-N831-N832-N833-a-purge-harmed-bystanders.md): A purge harmed bystanders.
+- [N813, N814, N815, N816](N813-N814-N815-N816-exceptions-that-fixes-left.md): Exceptions that four fixes have left.
 - [N820, N821, N822, N823](N820-N821-N822-N823-an-import-and-its-sources.md): An import misjudged its source.
 - [N824](N824-a-backup-parted-a-file-with-many-names.md): A backup parted a file with many names.
 - [N830](N830-a-restart-repeated-an-old-fence.md): A restart killed a healthy job beside a failed descriptor.
