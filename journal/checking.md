@@ -1901,19 +1901,13 @@ A model that wrote none of these changes read each. Only the handshake's test wa
 | `no_connection_is_made_with_altered_levels_once_either_end_has_reached_level_8`, and the tests of `dialect.rs` | Level 9 is this build's own, so the next level is 10. A fall to level 8 is tried too. | The tests of `dialect.rs` are stricter: each old row has its like one level up, and level 8 must have its pinned fingerprint. The handshake's test was **looser** by one alteration, which keeps the newest level and changes only the range. That is back, as `[9, 3]`. |
 | `linked_names_return.py`, `lost_shards.py` | They choose which nodes stay, so that the council and a shard are sure to be lost. | As strict. As many nodes go, and the demands are the same. Runs in which the root's shard is lost too are no longer drawn by chance. |
 | `restored_file_has_a_wrong_count_of_blocks.py` | The snapshot follows the new size's being seen elsewhere, and not 50 ms. | As strict. The bound is the same, and in three runs of three the truncation had yet to return. Neither form demands that. |
-| The model of Linux in `lab/kernel` | Before 6.16 a write-back is a copy, which `close`, `fsync`, `fallocate` and direct I/O hold back. No write-back dies with the errand that has caused it. | To be checked. |
-| `no_mix_of_calls_makes_a_circle` | An old kernel's `O_RDWR` descriptor no longer excuses a long wait. | To be checked. It is meant to be stricter. |
-| `a_file_whose_writer_has_just_gone_gets_no_new_name_until_an_fsync_has_said_why` | A given time must now leave the mark, and a plain `touch` clear it (N609). | To be checked. |
-| `no_connection_is_made_with_altered_levels_once_either_end_has_reached_level_8`, and the tests of `dialect.rs` | Level 9 is this build's own, so the next level is 10. A fall to level 8 is tried too. | To be checked. |
-| `linked_names_return.py`, `lost_shards.py` | They choose which nodes stay, so that the council and a shard are sure to be lost. | To be checked. |
-| `restored_file_has_a_wrong_count_of_blocks.py` | The snapshot follows the new size's being seen elsewhere, and not 50 ms. | To be checked. |
 | `a_file_with_no_cached_writer_keeps_its_pages`, and the other tests in `remnants.rs` | The first is now `a_file_that_has_had_no_cached_write_keeps_its_pages`. The others' file has had a write before the killed one. None of them was ever released. | Weaker for a file's first write, which has two tests of its own. One is expected to fail ([N811](bugs/N811-N812-N831-N832-N833-a-purge-harmed-bystanders.md)). |
 | `the_release_before_is_shown_its_own_level_and_fingerprint` | It is now `an_earlier_release_is_shown_its_own_level_and_fingerprint`, and tries level 8 too. | Stricter, as the tests of `dialect.rs` above. |
 | The cases and the model's tests of twins, such as `without_a_hidden_mount_no_vnode_is_taken_for_a_twin` | They went with [their code](twins.md#their-removal). | No replacement is needed. |
 | `scripts/on-kernel` | An idle guest's clock follows the host's, where it leapt to its next timer. | As strict. No scenario or limit has changed. |
 
 ## Verdicts on the changes since 40c8c4e3
-A model that wrote none of the changes read every change to an existing test up to 5a77ed6a. These are the ones that have no verdict above.
+A model that wrote none of the changes read every change to an existing test up to 93cdbb68. These are the ones that have no verdict above.
 
 | Test | Change | Verdict |
 |---|---|---|
@@ -1925,7 +1919,9 @@ A model that wrote none of the changes read every change to an existing test up 
 | The simulated disk | A write of a part of a bad sector fails. | Stricter. |
 | `upgrades.rs`, `mixed-versions` and the planted bugs | They gain level 8, an upgrade from 40c8c4e3, and new bugs. The bug of the twins went with them. | Stricter. |
 | `next-level.patch` | It no longer raises the oldest level that is spoken. | As strict about the next level's records. No test now builds a release that drops an old level. |
-| `lab/bugs/run`, `bugs.rs`, `check.rs`, `kernel_cases.py` and `scripts/test` | Failures name themselves. | As strict. The same outcomes fail. No older case has changed its mark or class, but three new fixed ones (N662, N691, N810) run only in `make test-long`. |
+| `lab/bugs/run`, `bugs.rs`, `check.rs`, `kernel_cases.py` and `scripts/test` | Failures name themselves. | As strict. The same outcomes fail. No older case has changed its mark or class, but new fixed ones such as N662, N691, N702 and N810 run only in `make test-long`. |
+| The tests in `remnants.rs` | Their file has had a write before the killed one. | **Looser,** as their author says above. They passed for a first write before, so N811 is a step back, and its test is expected to fail. |
+| `killed_writes.py`, `crash_tears_berkeley_db.py` | They gain the forms `first` and `together`. | Stricter. The old forms are as they were. |
 | `lab/programs/run` | `small_files` needs no installed programs. | As strict. |
 
 **Promises that the manual has narrowed since 40c8c4e3.** Each of these is an exception that the old text did not have. Those to P5, P7, P14 and P16 are now [open bugs](bugs/N813-N814-N815-N816-exceptions-that-fixes-left.md).

@@ -13,7 +13,7 @@ A manager keeps only in memory which segments it has salvaged, and the duties mo
 **Fix.** If a final state has come undone during the walk, and a file is lost, the command waits and walks again, for up to ten minutes. Such walks do not count among the four that are allowed for new losses, since duties can move for longer than that.
 A command that has already waited in vain ends as before. The cost is one more walk for each such change.
 
-**Tests.** `managers_that_change_during_the_walk_are_waited_for_while_there_is_time` fails without the fix. The case demands what it did, and now prints what was named.
+**Tests.** `managers_that_change_during_the_walk_are_waited_for_while_there_is_time` fails without the fix. The case demands what it did, and now prints what was named. With the fix it passed that step in 61 runs of 61, 39 of them with lost files.
 
 ## N861: the scrub is blamed for the host's eviction
 `scrub_reads_only_memory.py` found 4 KiB of a store cached after two passes, where 2.2 MB had been. The scrub gives the kernel no advice, and reads with `O_DIRECT`. The host had both reclaimed pages and dropped its caches since its boot, and we cannot tell which it was.
