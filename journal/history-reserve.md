@@ -43,7 +43,8 @@ We went through other rules on paper:
 - **Choosing for what is needed now, and not for the whole surplus.** The need comes a percent at a time, and one old snapshot is always enough for that.
 
 ## While there are machines of level 8
-They cannot be asked, and withhold nothing. A new chair then drops only on full disks, only the surplus by reports that have been still for 2 s, and the newest first, at most four at a time (`retreat/blind.rs`).
+They cannot be asked, and withhold nothing. A new chair then chooses as the first design did, by reports that have been still for 2 s (`retreat/blind.rs`), and takes what the history gains on full disks for a surplus (`retreat/ceiling.rs`).
+Dropping the newest first, with the reserve never lowered, [was worse than that design](bugs/N842-N845-full-disks-amid-an-upgrade.md).
 It ignores an old manager's word that its metadata has a surplus, since that counts pinned records too. Saves in such a shard fail until the manager is upgraded.
 
 ## What went wrong on the way

@@ -219,6 +219,9 @@ The *first audit of the code* is the [hostile reading of `d214d2e`](../open-bugs
 - [K28](K28-a-runaway-job-erases-history.md): A runaway job erases history.
 - [N610 to N612, N614, N615, N650, N651 and J7](N610-N611-N612-N614-N615-N650-N651-J7-full-disks-erase-the-history.md): Full disks erased history that was within its reserve.
 - [N649](N649-small-files-keep-a-cluster-full.md): A cluster stayed full after its small files were deleted.
+- [N840](N840-the-history-of-small-files-never-makes-way.md): The history of deleted small files never made way for a save.
+- [N842 and N845](N842-N845-full-disks-amid-an-upgrade.md): Amid an upgrade, deleting made no room, and the wrong snapshots went.
+- [N844](N844-a-pin-on-full-disks-swallows-deletions.md): After a pin on full disks, deleting makes no room. It is open.
 - [N613 and N654](N613-N654-xfs-exceeds-the-capacity.md): A node on XFS exceeded its capacity.
 - [N770 and N771](N770-N771-two-tests-passed-by-luck.md): A copy counted a segment as missing that was still being written, and a steady writer overfilled the disks.
 - [N772](N772-save-gives-up-as-history-makes-way.md): A save gave up just as the history made way.

@@ -91,10 +91,6 @@ impl Manager {
         self.view.map().catalog.snapshots.values().any(|it| it.retention != Retention::Pinned)
     }
 
-    pub(crate) fn is_short_of_room(&self) -> bool {
-        self.shortage.table_bytes.get().is_some()
-    }
-
     fn is_change_waiting(&self) -> bool {
         self.shortage.waited_at.get().is_some_and(|at| self.host().now() - at < WAITING_MEMORY)
     }

@@ -9,7 +9,7 @@ use itertools::Itertools;
 use larkfs_base::{Epoch, Ino};
 use larkfs_map::{Catalog, HistorySpace, Weights, with_parity};
 use larkfs_meta::Redirect;
-use larkfs_shard::{Held, Past, State, Weight};
+use larkfs_shard::{Past, State, Weight};
 
 use crate::Manager;
 
@@ -134,11 +134,12 @@ impl Manager {
     /// This shard's part of the answer to [`larkfs_map::Weigh`].
     pub(crate) async fn weights(&self) -> Result<Weights, Redirect> {
         self.barrier().await?;
-        let is_idle = self.applied(|state| state.held()).await == Held::default() && !self.is_short_of_room();
-        let Weight { stored, records } = if is_idle { Weight::default() } else { self.weigh().await };
+        let Weight { stored, records } = self.weigh().await;
+        let replicas = self.view.map().shard(self.shard).map_or(1, |it| it.replicas.len());
         Ok(Weights {
             shards: vec![self.shard],
             stored,
+            records: records.clone().times(replicas as u64),
             short_shards: Vec::from_iter(self.as_short_shard(records)),
         })
     }

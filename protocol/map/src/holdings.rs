@@ -62,6 +62,11 @@ impl Holdings {
         self.droppable(catalog).fold(0, |sum, (_, bytes)| sum.saturating_add(bytes))
     }
 
+    pub fn times(mut self, copies: u64) -> Holdings {
+        self.0.values_mut().for_each(|bytes| *bytes = bytes.saturating_mul(copies));
+        self
+    }
+
     /// See [`with_parity`].
     pub fn with_parity(mut self, map: &ClusterMap) -> Holdings {
         self.0.values_mut().for_each(|bytes| *bytes = with_parity(*bytes, map));
@@ -92,6 +97,8 @@ pub struct Weights {
     pub shards: Vec<ShardId>,
     /// Without parity.
     pub stored: Holdings,
+    /// What the old records take of all replicas' disks.
+    pub records: Holdings,
     pub short_shards: Vec<ShortShard>,
 }
 
@@ -107,6 +114,7 @@ impl Weights {
     pub fn absorb(&mut self, other: Weights) {
         self.shards.extend(other.shards);
         self.stored.absorb(other.stored);
+        self.records.absorb(other.records);
         self.short_shards.extend(other.short_shards);
     }
 }

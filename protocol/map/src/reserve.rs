@@ -47,7 +47,8 @@ impl View {
             true => 1.0,
             false => (self.totals().configured_bytes / space.configured_bytes.max(1) as f64).max(1.0),
         };
-        ((space.unstranded_bytes() / 100 * u64::from(percent)) as f64 * all_per_up) as u64
+        let bytes = ((space.unstranded_bytes() / 100 * u64::from(percent)) as f64 * all_per_up) as u64;
+        bytes.min(map.catalog.head.reserve_bytes_max.filter(|_| !map.allows(Level(9))).unwrap_or(u64::MAX))
     }
 
     pub fn surplus_history_bytes(&self) -> u64 {

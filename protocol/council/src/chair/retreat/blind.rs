@@ -1,24 +1,47 @@
 //! Which snapshots go while the cluster has machines of level 8, whose shards cannot say what each snapshot holds.
 //!
-//! A runaway job's output is in the newest, so those go first, a few at a time. What they have freed is known only afterwards.
+//! As a rule the oldest goes first. But a job's output lies in later ones, so the chair notes by how much the history grows while
+//! each is the newest. What a snapshot frees is known only afterwards, so they go in rounds, each sized by the last one's yield.
 
-use std::collections::BTreeSet;
+use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
 use larkfs_base::{Epoch, Instant};
-use larkfs_map::Catalog;
+use larkfs_map::{Catalog, HistorySpace};
 
-/// No more than one fewer than this go needlessly.
-const ROUND_SNAPSHOTS_MAX: usize = 4;
+use super::choice::Demand;
+
+/// Fewer may be from one large deletion, whose files the older snapshots have too.
+const BULKY_SNAPSHOTS_MIN: usize = 4;
+/// How many times as many may go as in the round before.
+const HASTE_MAX: usize = 4;
 /// A round that comes later than this after the last begins anew.
 const ROUND_MEMORY: Duration = Duration::from_secs(10);
 
 #[derive(Default)]
 pub struct Blind {
-    /// When the last round was, how many went in it, and the surplus before it.
-    last: Option<(Instant, usize, u64)>,
+    last: Option<Round>,
+    /// The last whole figures.
+    history: HistorySpace,
+    is_history_known: bool,
+    /// What was deleted or overwritten while each snapshot was the newest.
+    retired_bytes: BTreeMap<Epoch, u64>,
     /// The snapshots that were pinned or held when it last looked.
     firm: Option<Vec<Epoch>>,
+}
+
+#[derive(Clone, Copy)]
+struct Round {
+    at: Instant,
+    count: usize,
+    scheduled_bytes: u64,
+    /// What was retired in its snapshots' time and has not come free, and the last earlier snapshot, which may have it too.
+    unfreed_bytes: u64,
+    heir: Option<Epoch>,
+}
+
+fn all_bytes(history: HistorySpace) -> u64 {
+    history.scheduled_bytes.saturating_add(history.pinned_bytes)
 }
 
 impl Blind {
@@ -28,14 +51,82 @@ impl Blind {
         self.firm.replace(firm) != self.firm
     }
 
-    pub fn victims(&mut self, catalog: &Catalog, surplus_bytes: u64, now: Instant) -> BTreeSet<Epoch> {
-        let has_freed_little = |before: u64| before.saturating_sub(surplus_bytes) <= surplus_bytes / 4;
-        let count = match self.last {
-            Some((at, count, before)) if now - at < ROUND_MEMORY && has_freed_little(before) => count * 2,
-            _ => 1,
+    /// `history` is `None` while not all shards have reported.
+    pub fn watch(&mut self, catalog: &Catalog, history: Option<HistorySpace>) {
+        if let Some(history) = history.filter(|_| self.is_history_known) {
+            let (before, now) = (all_bytes(self.history), all_bytes(history));
+            let retired = self.retired_bytes.entry(catalog.head.latest).or_default();
+            *retired = retired.saturating_add(now.saturating_sub(before));
+            if let Some(round) = &mut self.last {
+                round.unfreed_bytes = round.unfreed_bytes.saturating_sub(before.saturating_sub(now));
+            }
+        }
+        (self.history, self.is_history_known) = (history.unwrap_or(self.history), history.is_some());
+        self.retired_bytes.retain(|it, _| catalog.snapshots.contains_key(it));
+    }
+
+    /// Without a demand, they go for a shard's old records.
+    pub fn victims(&mut self, catalog: &Catalog, demand: Option<Demand>, now: Instant) -> BTreeSet<Epoch> {
+        let unpinned = || catalog.snapshots.keys().copied().filter(|&it| !catalog.is_firm(it));
+        let scheduled_bytes = self.history.scheduled_bytes;
+        let reserve_bytes = demand.map_or(u64::MAX, |it| it.reserve_bytes);
+        let surplus_bytes = scheduled_bytes.saturating_sub(reserve_bytes);
+        let last = self.last.take().filter(|it| now - it.at < ROUND_MEMORY);
+        // A smaller figure may only be due to a deletion that came at the same moment.
+        if let Some(Round { heir: Some(heir), unfreed_bytes, .. }) = last
+            && unfreed_bytes > reserve_bytes.min(scheduled_bytes / 2)
+        {
+            *self.retired_bytes.entry(heir).or_default() += unfreed_bytes;
+        }
+        let count = last.map_or(1, |it| it.next_count(scheduled_bytes, surplus_bytes));
+        let bulky = self.bulky(catalog);
+        // The rest of the history is within its reserve, and could not make up for such a deletion anyway.
+        let bulky_bytes = self.retired_in(&bulky);
+        let is_large =
+            bulky_bytes > 0 && scheduled_bytes.saturating_sub(bulky_bytes) <= reserve_bytes.min(bulky_bytes);
+        let enough_from = |least: usize| {
+            let is_enough = |&count: &usize| self.retired_in(&bulky[..count]) >= surplus_bytes;
+            &bulky[..(least..bulky.len()).find(is_enough).unwrap_or(bulky.len())]
         };
-        let count = count.min(ROUND_SNAPSHOTS_MAX);
-        self.last = Some((now, count, surplus_bytes));
-        catalog.snapshots.keys().rev().copied().filter(|&it| !catalog.is_firm(it)).take(count).collect()
+        let victims: Vec<Epoch> = match demand {
+            // Nothing tells when a shard's old records were made, and a runaway job's are the newest.
+            None => unpinned().rev().take(count).collect(),
+            Some(_) if bulky.len() >= BULKY_SNAPSHOTS_MIN => enough_from(count.div_ceil(2)).to_vec(),
+            Some(Demand { is_urgent: true, .. }) if is_large => {
+                let deleted_after = enough_from(1).last().copied();
+                unpinned().rev().filter(|&it| Some(it) <= deleted_after).take(count).collect()
+            }
+            // It may have been a mistake, and then its snapshots are the most wanted.
+            Some(_) if is_large => Vec::new(),
+            Some(_) => unpinned().take(count).collect(),
+        };
+        self.last = victims.iter().min().map(|&oldest| Round {
+            at: now,
+            count: victims.len(),
+            scheduled_bytes,
+            unfreed_bytes: self.retired_in(&victims),
+            heir: unpinned().rfind(|&it| it < oldest),
+        });
+        victims.into_iter().collect()
+    }
+
+    fn retired_in(&self, snapshots: &[Epoch]) -> u64 {
+        snapshots.iter().filter_map(|it| self.retired_bytes.get(it)).sum()
+    }
+
+    /// Those with over half of an even share. Each of a job's snapshots has that, if together they have half of the history.
+    fn bulky(&self, catalog: &Catalog) -> Vec<Epoch> {
+        let least_bytes = all_bytes(self.history) / (2 * catalog.snapshots.len().max(1) as u64);
+        let bulky =
+            self.retired_bytes.iter().filter(|&(&it, &bytes)| bytes > least_bytes && !catalog.is_firm(it));
+        bulky.map(|(&it, _)| it).collect()
+    }
+}
+
+impl Round {
+    fn next_count(self, scheduled_bytes: u64, surplus_bytes: u64) -> usize {
+        let bytes_each = self.scheduled_bytes.saturating_sub(scheduled_bytes) / self.count as u64;
+        let enough = surplus_bytes.checked_div(bytes_each).filter(|_| surplus_bytes > 0).unwrap_or(u64::MAX);
+        enough.clamp(1, self.count.saturating_mul(HASTE_MAX) as u64) as usize
     }
 }

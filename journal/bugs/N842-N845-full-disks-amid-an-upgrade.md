@@ -1,0 +1,20 @@
+# N842 and N845: amid an upgrade, deleting makes no room, and the wrong snapshots go
+
+Found by an independent test of `4253f200`, which brought both in. They take a new chair, and any machine of `40c8c4e3`.
+
+| Id | How it showed | Cause |
+|---|---|---|
+| N842 | A file of 3% was deleted on full disks, and a minute later nothing could be saved. | Stores of level 8 withhold nothing, and the chair no longer lowered the reserve. The file moved into a reserve that saves had filled. |
+| N845 | The surplus was in the two oldest of 85 snapshots. 82 others went, and the save failed after 40 s. | The chair dropped the newest, four at a time, and only once the disks were full. |
+
+## The fix
+At level 8 the chair chooses as that release did: from 90%, in growing rounds, by what was retired in each snapshot's time (`retreat/blind.rs`). It differs in three ways.
+- It never drops all at once, and none without a surplus (N611).
+- After a large deletion it goes backwards from the first snapshot by which the surplus had been retired, and not from the last bulky one. That would have been the scene's.
+- The lowered reserve follows the pinned and the unpinned history together, and a lower figure only once it has lasted 3 s (`retreat/ceiling.rs`). So a restore or a backup does not lower it (N610, N651).
+
+## Cost
+At level 8, deleting on full disks costs history within the reserve again (J7), since no other room exists. A chair that takes over after a job's deletion begins with the oldest (N615). Both end with the upgrade.
+
+## Tests
+`history/full_disks_amid_an_upgrade.py`, beside the last release, and the unit test of the ceiling. The simulator cannot run a node of level 8.
