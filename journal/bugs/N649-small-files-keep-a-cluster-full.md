@@ -17,4 +17,4 @@ Small files can fill about a tenth less of a large disk. Changes may wait or fai
 We read three ways round that, and built none. redb compacts in place only while nobody reads. It does not say which pages are free, so they cannot be punched out. Rewriting the rows does not move them to the front, since its allocator takes the smallest gap and not the first.
 
 ## Tests
-`small_files_take_the_room_of_deleted_ones` and `large_files_take_it_once_most_have_gone` in the simulator, and `storage/deleted_small_files_make_room.py`.
+`small_files_take_the_room_of_deleted_ones` and `large_files_take_it_once_most_have_gone` in the simulator. No case runs it on real nodes.
