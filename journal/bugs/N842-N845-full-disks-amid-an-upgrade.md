@@ -10,7 +10,8 @@ Found by an independent test of `4253f200`, which brought both in. They take a n
 ## The fix
 At level 8 the chair chooses as that release did: from 90%, in growing rounds, by what was retired in each snapshot's time (`retreat/blind.rs`). It differs in three ways.
 - It never drops all at once, and none without a surplus (N611).
-- After a large deletion it goes backwards from the first snapshot by which the surplus had been retired, and not from the last bulky one. That would have been the scene's.
+- After a large deletion it goes backwards from the largest, and not from the last, which was the scene's. A round ends short of an earlier deletion, and deletions are charged to a snapshot that still exists.
+  Our first trial lacked those two rules, and lost the older history when a job's output was removed (N614).
 - The lowered reserve follows the pinned and the unpinned history together, and a lower figure only once it has lasted 3 s (`retreat/ceiling.rs`). So a restore or a backup does not lower it (N610, N651).
 
 ## Cost

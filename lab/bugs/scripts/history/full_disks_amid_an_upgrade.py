@@ -36,7 +36,7 @@ def surplus(cluster, mount, percent):
     space = os.statvfs(mount)
     error = attempt(save, mount / "output", int(space.f_bavail * space.f_frsize / MIB - 3 * percent))
     scenes = sum((mount / ".snapshot" / it["name"] / "scene").exists() for it in snapshots(mount))
-    found = f"the job gives {error}, and {scenes} snapshots have the scene"
+    found = f"the job {'fails' if error == 'ENOSPC' else 'succeeds'}, and {scenes} snapshots have the scene"
     return verdict(error == "ENOSPC" or not scenes, found, found)
 
 

@@ -13,6 +13,8 @@ use super::choice::Demand;
 
 /// Fewer may be from one large deletion, whose files the older snapshots have too.
 const BULKY_SNAPSHOTS_MIN: usize = 4;
+/// A deletion is small beside what is this many times as large.
+const BULKY_DIVISOR: u64 = 4;
 /// How many times as many may go as in the round before.
 const HASTE_MAX: usize = 4;
 /// A round that comes later than this after the last begins anew.
@@ -55,7 +57,8 @@ impl Blind {
     pub fn watch(&mut self, catalog: &Catalog, history: Option<HistorySpace>) {
         if let Some(history) = history.filter(|_| self.is_history_known) {
             let (before, now) = (all_bytes(self.history), all_bytes(history));
-            let retired = self.retired_bytes.entry(catalog.head.latest).or_default();
+            let newest = catalog.snapshots.keys().next_back().copied().unwrap_or_default();
+            let retired = self.retired_bytes.entry(newest).or_default();
             *retired = retired.saturating_add(now.saturating_sub(before));
             if let Some(round) = &mut self.last {
                 round.unfreed_bytes = round.unfreed_bytes.saturating_sub(before.saturating_sub(now));
@@ -71,30 +74,30 @@ impl Blind {
         let scheduled_bytes = self.history.scheduled_bytes;
         let reserve_bytes = demand.map_or(u64::MAX, |it| it.reserve_bytes);
         let surplus_bytes = scheduled_bytes.saturating_sub(reserve_bytes);
-        let last = self.last.take().filter(|it| now - it.at < ROUND_MEMORY);
+        let last = self.last.take();
         // A smaller figure may only be due to a deletion that came at the same moment.
         if let Some(Round { heir: Some(heir), unfreed_bytes, .. }) = last
             && unfreed_bytes > reserve_bytes.min(scheduled_bytes / 2)
         {
             *self.retired_bytes.entry(heir).or_default() += unfreed_bytes;
         }
+        let last = last.filter(|it| now - it.at < ROUND_MEMORY);
         let count = last.map_or(1, |it| it.next_count(scheduled_bytes, surplus_bytes));
         let bulky = self.bulky(catalog);
-        // The rest of the history is within its reserve, and could not make up for such a deletion anyway.
-        let bulky_bytes = self.retired_in(&bulky);
-        let is_large =
-            bulky_bytes > 0 && scheduled_bytes.saturating_sub(bulky_bytes) <= reserve_bytes.min(bulky_bytes);
-        let enough_from = |least: usize| {
-            let is_enough = |&count: &usize| self.retired_in(&bulky[..count]) >= surplus_bytes;
-            &bulky[..(least..bulky.len()).find(is_enough).unwrap_or(bulky.len())]
-        };
+        let is_large = self.retired_in(&bulky) > surplus_bytes / 2;
         let victims: Vec<Epoch> = match demand {
             // Nothing tells when a shard's old records were made, and a runaway job's are the newest.
             None => unpinned().rev().take(count).collect(),
-            Some(_) if bulky.len() >= BULKY_SNAPSHOTS_MIN => enough_from(count.div_ceil(2)).to_vec(),
+            Some(_) if bulky.len() >= BULKY_SNAPSHOTS_MIN => {
+                let is_enough = |&count: &usize| self.retired_in(&bulky[..count]) >= surplus_bytes;
+                bulky[..(count.div_ceil(2)..bulky.len()).find(is_enough).unwrap_or(bulky.len())].to_vec()
+            }
+            // Backwards from the largest deletion. A round ends short of an earlier one, whose snapshots may not have to go.
             Some(Demand { is_urgent: true, .. }) if is_large => {
-                let deleted_after = enough_from(1).last().copied();
-                unpinned().rev().filter(|&it| Some(it) <= deleted_after).take(count).collect()
+                let largest = bulky.iter().copied().max_by_key(|&it| self.retired_in(&[it]));
+                let notable_bytes = (reserve_bytes / BULKY_DIVISOR).max(scheduled_bytes / 100);
+                let is_passed = |&it: &Epoch| Some(it) == largest || self.retired_in(&[it]) <= notable_bytes;
+                unpinned().rev().filter(|&it| Some(it) <= largest).take_while(is_passed).take(count).collect()
             }
             // It may have been a mistake, and then its snapshots are the most wanted.
             Some(_) if is_large => Vec::new(),
@@ -116,10 +119,11 @@ impl Blind {
 
     /// Those with over half of an even share. Each of a job's snapshots has that, if together they have half of the history.
     fn bulky(&self, catalog: &Catalog) -> Vec<Epoch> {
-        let least_bytes = all_bytes(self.history) / (2 * catalog.snapshots.len().max(1) as u64);
-        let bulky =
-            self.retired_bytes.iter().filter(|&(&it, &bytes)| bytes > least_bytes && !catalog.is_firm(it));
-        bulky.map(|(&it, _)| it).collect()
+        let unpinned = || self.retired_bytes.iter().filter(|&(&it, _)| !catalog.is_firm(it));
+        let largest_bytes = unpinned().map(|(_, &bytes)| bytes).max().unwrap_or(0);
+        let even_bytes = all_bytes(self.history) / catalog.snapshots.len().max(1) as u64;
+        let least_bytes = (even_bytes / 2).max(largest_bytes / BULKY_DIVISOR);
+        unpinned().filter(|&(_, &bytes)| bytes > least_bytes).map(|(&it, _)| it).collect()
     }
 }
 
