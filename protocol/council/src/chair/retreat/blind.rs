@@ -24,8 +24,7 @@ const ROUND_MEMORY: Duration = Duration::from_secs(10);
 pub struct Blind {
     last: Option<Round>,
     /// The last whole figures.
-    history: HistorySpace,
-    is_history_known: bool,
+    history: Option<HistorySpace>,
     /// What was deleted or overwritten while each snapshot was the newest.
     retired_bytes: BTreeMap<Epoch, u64>,
     /// The snapshots that were pinned or held when it last looked.
@@ -55,8 +54,7 @@ impl Blind {
 
     /// `history` is `None` while not all shards have reported.
     pub fn watch(&mut self, catalog: &Catalog, history: Option<HistorySpace>) {
-        if let Some(history) = history.filter(|_| self.is_history_known) {
-            let (before, now) = (all_bytes(self.history), all_bytes(history));
+        if let Some((before, now)) = self.history.map(all_bytes).zip(history.map(all_bytes)) {
             let newest = catalog.snapshots.keys().next_back().copied().unwrap_or_default();
             let retired = self.retired_bytes.entry(newest).or_default();
             *retired = retired.saturating_add(now.saturating_sub(before));
@@ -64,20 +62,21 @@ impl Blind {
                 round.unfreed_bytes = round.unfreed_bytes.saturating_sub(before.saturating_sub(now));
             }
         }
-        (self.history, self.is_history_known) = (history.unwrap_or(self.history), history.is_some());
+        self.history = history.or(self.history);
         self.retired_bytes.retain(|it, _| catalog.snapshots.contains_key(it));
     }
 
     /// Without a demand, they go for a shard's old records.
     pub fn victims(&mut self, catalog: &Catalog, demand: Option<Demand>, now: Instant) -> BTreeSet<Epoch> {
         let unpinned = || catalog.snapshots.keys().copied().filter(|&it| !catalog.is_firm(it));
-        let scheduled_bytes = self.history.scheduled_bytes;
+        let scheduled_bytes = self.history.unwrap_or_default().scheduled_bytes;
         let reserve_bytes = demand.map_or(u64::MAX, |it| it.reserve_bytes);
         let surplus_bytes = scheduled_bytes.saturating_sub(reserve_bytes);
+        let notable_bytes = (reserve_bytes / BULKY_DIVISOR).max(scheduled_bytes / 100);
         let last = self.last.take();
         // A smaller figure may only be due to a deletion that came at the same moment.
         if let Some(Round { heir: Some(heir), unfreed_bytes, .. }) = last
-            && unfreed_bytes > reserve_bytes.min(scheduled_bytes / 2)
+            && unfreed_bytes > notable_bytes.min(scheduled_bytes / 2)
         {
             *self.retired_bytes.entry(heir).or_default() += unfreed_bytes;
         }
@@ -95,7 +94,7 @@ impl Blind {
             // Backwards from the largest deletion. A round ends short of an earlier one, whose snapshots may not have to go.
             Some(Demand { is_urgent: true, .. }) if is_large => {
                 let largest = bulky.iter().copied().max_by_key(|&it| self.retired_in(&[it]));
-                let notable_bytes = (reserve_bytes / BULKY_DIVISOR).max(scheduled_bytes / 100);
+                let count = count.min(last.map_or(1, |it| 2 * it.count));
                 let is_passed = |&it: &Epoch| Some(it) == largest || self.retired_in(&[it]) <= notable_bytes;
                 unpinned().rev().filter(|&it| Some(it) <= largest).take_while(is_passed).take(count).collect()
             }
@@ -121,7 +120,7 @@ impl Blind {
     fn bulky(&self, catalog: &Catalog) -> Vec<Epoch> {
         let unpinned = || self.retired_bytes.iter().filter(|&(&it, _)| !catalog.is_firm(it));
         let largest_bytes = unpinned().map(|(_, &bytes)| bytes).max().unwrap_or(0);
-        let even_bytes = all_bytes(self.history) / catalog.snapshots.len().max(1) as u64;
+        let even_bytes = self.history.map_or(0, all_bytes) / catalog.snapshots.len().max(1) as u64;
         let least_bytes = (even_bytes / 2).max(largest_bytes / BULKY_DIVISOR);
         unpinned().filter(|&(_, &bytes)| bytes > least_bytes).map(|(&it, _)| it).collect()
     }
