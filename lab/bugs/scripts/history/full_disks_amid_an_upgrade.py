@@ -1,8 +1,8 @@
 """The chair is upgraded, and another machine still runs the last release.
 
 `deletion`: the disks fill, and a file of 3% that snapshots have is deleted. That must make room.
-`surplus`: the two oldest snapshots have 15% of the disks, and later ones a scene of 1%. A job writes nearly all that `df` offers.
-It must succeed, and the scene must stay.
+`surplus`: the two oldest snapshots have 15% of the disks, and later ones a scene of 1%.
+A job writes nearly all that `df` offers. It must succeed, and the scene must stay.
 """
 
 import os
