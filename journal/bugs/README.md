@@ -21,6 +21,7 @@ The *first audit of the code* is the [hostile reading of `d214d2e`](../open-bugs
 - [L12](L12-stores-left-behind.md): Unlocking, renaming and exiting left stores behind.
 - [N720, N722, N724, N725](N720-N722-N724-N725-what-follows-dropped-writes.md): A crash dropped writes, and a database went on as if they had been saved.
 - [N850](N850-programs-entered-a-spoilt-region-together.md): Programs that started together all entered a spoilt region of Berkeley DB.
+- [N852](N852-a-lost-region-failed-other-jobs.md): A lost region of Berkeley DB failed all jobs of its user on that machine.
 - [N800](N800-lmdbs-reader-went-back.md): After a crash, a reader of LMDB saw less than had been synced.
 - [L13](L13-zeroes-are-saved.md): Zeroes were saved after a `read` into a mapping, and over an append.
 - [L14](L14-dirty-pages-of-a-paused-node.md): A paused node's dirty pages stayed readable and writable.

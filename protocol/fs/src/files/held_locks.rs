@@ -125,6 +125,12 @@ impl Holding {
         self.locks == [Lock::on_region(self.handle.0, false)]
     }
 
+    /// The processes that have taken these locks. The node itself takes a region's, for the thread that has opened it.
+    pub fn takers(&self) -> impl Iterator<Item = u32> {
+        let joiner = self.is_on_region().then_some(self.user.thread);
+        self.locks.iter().map(move |it| joiner.unwrap_or(it.pid))
+    }
+
     pub fn is_in_doubt(&self, lease: Option<LeaseId>) -> bool {
         !self.is_lost && Some(self.lease) != lease
     }

@@ -109,10 +109,6 @@ impl Session {
     ) -> Vec<Rc<File>> {
         // A crash can cost thousands of files, and one look at each author serves them all.
         let _turn = self.0.judging.take(1).await;
-        // The node itself has taken a region's lock, for the thread that has opened it.
-        for (.., holding) in suspects.iter_mut().filter(|it| it.2.is_on_region()) {
-            holding.locks[0].pid = holding.user.thread;
-        }
         let subjects = Vec::from_iter(suspects.iter().map(|(file, _, it)| (file.clone(), it.clone())));
         self.0.lineages.look_into(&authors, &subjects, Look::Recent).await;
         suspects.retain(|(file, _, it)| self.any_acts_for(&authors, file, it));
@@ -142,7 +138,7 @@ impl Session {
             Some(acts) => acts,
             None => it.mapped.is_some() && it.counts_as(holding.user),
         };
-        let takers = BTreeSet::from_iter(holding.locks.iter().map(|it| it.pid));
+        let takers = BTreeSet::from_iter(holding.takers());
         if authors.iter().any(is_sure) {
             return true;
         }

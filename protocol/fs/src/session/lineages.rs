@@ -5,7 +5,7 @@
 //! acts for everybody's, until the next look.
 //!
 //! A mapping keeps a lock too, and is inherited. To read a program's mappings can hold it up, so that is done only where the
-//! lock's taker and opener are no longer known to have the descriptor.
+//! lock's taker and opener are no longer known to have the descriptor, and for a region, which is opened only to be mapped.
 
 use std::cell::RefCell;
 use std::collections::{BTreeMap, BTreeSet};
@@ -74,8 +74,8 @@ impl Lineages {
             for (file, holding) in locks {
                 files.insert(file.ino);
                 sought.insert(holding.handle);
-                if user.mapped.is_some() || file.has_had_pages.get() {
-                    threads.extend(holding.locks.iter().map(|it| it.pid));
+                if user.mapped.is_some() || file.has_had_pages.get() || holding.is_on_region() {
+                    threads.extend(holding.takers());
                 }
             }
             files.extend(user.mapped);
@@ -127,7 +127,10 @@ impl Lineages {
         if opened.access == Access::Write || !holding.user.is_among(users) {
             return false;
         }
-        let takers = holding.locks.iter().map(|it| it.pid).chain(opened.user.map(|it| it.thread));
+        if holding.is_on_region() {
+            return true;
+        }
+        let takers = holding.takers().chain(opened.user.map(|it| it.thread));
         let looks = BTreeSet::from_iter(takers).into_iter().map(|it| self.kernel.lineage(it, vec![file.ino]));
         !join_all(looks).await.iter().flatten().any(|it| it.handles.contains(&holding.handle))
     }
@@ -152,7 +155,7 @@ impl Lineages {
     pub fn verdict(&self, user: User, file: &File, holding: &Holding) -> Option<bool> {
         let all = self.by_thread.borrow();
         let of = |thread| all.get(&thread).filter(|it| it.sought.contains(&holding.handle))?.lineage.as_ref();
-        let (own, lockers) = (of(user.thread)?, || holding.locks.iter().map(|it| it.pid));
+        let (own, lockers) = (of(user.thread)?, || holding.takers());
         let opener = self.files.opened(holding.handle).ok().and_then(|it| it.user).map(|it| it.thread);
         // An `flock` can outlast its taker, whose number may then go to a stranger.
         let may_be_kin = holding.user.counts_as(user)
@@ -166,10 +169,14 @@ impl Lineages {
             return Some(true);
         }
         // A mapping is inherited unseen. One of the locked file also keeps its lock, without a descriptor.
-        if user.mapped.is_some() || file.has_had_pages.get() {
+        if user.mapped.is_some() || file.has_had_pages.get() || holding.is_on_region() {
             let mapped = self.handles_of(user.mapped);
             for locker in lockers().map(of) {
                 let Lineage { processes, handles, untold, has_failed, .. } = locker?;
+                // A region's taker is a thread, whose number need not be its process's.
+                if holding.is_on_region() && processes.first().is_none_or(|it| own.processes.contains(it)) {
+                    return Some(true);
+                }
                 let may_have_inherited = own.processes.first().is_some_and(|it| processes.contains(it));
                 let may_share =
                     may_have_inherited || *has_failed || untold.iter().any(|&it| Some(it) == user.mapped);

@@ -33,9 +33,13 @@ struct Desk {
 
 impl Desk {
     fn new(seed: u64) -> Desk {
+        Desk::locked_by(seed, |desk| desk.lock(HOLDER, desk.lock_file))
+    }
+
+    fn locked_by(seed: u64, lock: impl FnOnce(&Desk) -> Handle) -> Desk {
         let (world, ws) = cluster(seed, 5);
         let desk = Desk { lock_file: ws[0].save(ROOT, "lock", "old".into()), world, ws };
-        let locked = desk.lock(HOLDER, desk.lock_file);
+        let locked = lock(&desk);
         let lineage = |processes: &[u32], handles: &[Handle], is_whole| {
             (
                 processes[0],
@@ -98,7 +102,26 @@ impl Desk {
 /// The shell has opened each file, so only the writes themselves tell whose they are.
 #[test]
 fn only_the_unsaved_writes_of_its_own_programs_are_dropped() {
-    let desk = Desk::new(1);
+    assert_fates_of_unsaved_writes(&Desk::new(1));
+}
+
+/// N852. The node takes this lock itself, and knows only the thread that has opened the file, which need not be the first.
+#[test]
+fn so_it_is_with_the_lock_of_a_region() {
+    const WORKER: u32 = 77;
+    let desk = Desk::locked_by(11, |desk| {
+        let region = desk.lock_file;
+        desk.run(WORKER, async move |fs| {
+            let handle = fs.open(region, Access::ReadWrite).await.unwrap();
+            fs.join_region(handle, false).await.map(|()| handle).unwrap()
+        })
+    });
+    let holders = desk.ws[4].kernel.lineages.borrow()[&HOLDER].clone();
+    desk.ws[4].kernel.lineages.borrow_mut().insert(WORKER, holders);
+    assert_fates_of_unsaved_writes(&desk);
+}
+
+fn assert_fates_of_unsaved_writes(desk: &Desk) {
     let files = FATES.map(|(thread, _)| desk.file_of(thread));
     let handles = files.map(|ino| desk.run(SHELL, async move |fs| open_with_token(&fs, ino).await));
     FATES.iter().zip(handles).for_each(|(&(thread, _), handle)| desk.write(thread, handle).unwrap());
