@@ -21,6 +21,8 @@ Both reports proposed a plain time limit, after which the program counts as unse
 ## Cost
 An `execve` that has the file open twice waits 0.3 s, while a lock is lost or in doubt. Each request enters its thread in a table. A look at a thread that has left its request costs an errand. No format changes.
 
+At first a look's wait in line counted against its time, which was [N853](N851-N853-bystanders-pay-for-looks.md).
+
 ## What is left
 `status` is still read under the node's lock, in one place for a thread that may be exiting: the last closer of a descriptor. If that thread's last use of its memory ended within the read, the node would have to write its mappings back. That is only reasoned.
 An errand that cannot open its file still passes for some answers, though no longer for the end of a write.

@@ -22,6 +22,8 @@ The *first audit of the code* is the [hostile reading of `d214d2e`](../open-bugs
 - [N720, N722, N724, N725](N720-N722-N724-N725-what-follows-dropped-writes.md): A crash dropped writes, and a database went on as if they had been saved.
 - [N850](N850-programs-entered-a-spoilt-region-together.md): Programs that started together all entered a spoilt region of Berkeley DB.
 - [N852](N852-a-lost-region-failed-other-jobs.md): A lost region of Berkeley DB failed all jobs of its user on that machine.
+- [N851 and N853](N851-N853-bystanders-pay-for-looks.md): A halted lock slowed every program, and looks that waited in line failed them.
+- [N854 and N855](N854-N855-halts-reach-too-far.md): A halt after a crash reaches jobs that have lost nothing. Both are open.
 - [N800](N800-lmdbs-reader-went-back.md): After a crash, a reader of LMDB saw less than had been synced.
 - [L13](L13-zeroes-are-saved.md): Zeroes were saved after a `read` into a mapping, and over an append.
 - [L14](L14-dirty-pages-of-a-paused-node.md): A paused node's dirty pages stayed readable and writable.

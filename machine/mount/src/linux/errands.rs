@@ -122,6 +122,10 @@ impl Errands {
         result.map(|outcome| outcome.expect("every job is run")).boxed_local()
     }
 
+    pub(super) fn moves_of(&self, line: Line) -> u64 {
+        self.state().jobs.moves_of(line)
+    }
+
     /// Only an errand may call this. Without a prober they all end, and so does the node.
     pub(super) fn probe(&self, file: BorrowedFd, offset: u64, question: Question) -> io::Result<bool> {
         let answer = prober::ask(own_descriptor(*self.0.prober.wait()), file, offset, question);

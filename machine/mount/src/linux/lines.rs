@@ -32,8 +32,8 @@ pub(super) enum Line {
 
 pub(super) struct Lines<T> {
     ready: VecDeque<(Line, T)>,
-    /// How many of each line are ready or running, and those behind them.
-    lines: BTreeMap<Line, (usize, VecDeque<T>)>,
+    /// How many of each line are ready or running, those behind them, and how many have moved up from there.
+    lines: BTreeMap<Line, (usize, VecDeque<T>, u64)>,
     running: usize,
 }
 
@@ -45,13 +45,18 @@ impl<T> Default for Lines<T> {
 
 impl<T> Lines<T> {
     pub fn push(&mut self, line: Line, job: T) {
-        let (admitted, behind) = self.lines.entry(line).or_default();
+        let (admitted, behind, _) = self.lines.entry(line).or_default();
         if *admitted < ALIKE_AT_ONCE_MAX || line == Line::Others {
             *admitted += 1;
             self.ready.push_back((line, job));
         } else {
             behind.push_back(job);
         }
+    }
+
+    /// Grows whenever those who wait in the line come nearer to their turn.
+    pub fn moves_of(&self, line: Line) -> u64 {
+        self.lines.get(&line).map_or(0, |&(.., moves)| moves)
     }
 
     pub fn may_begin(&self) -> bool {
@@ -65,9 +70,12 @@ impl<T> Lines<T> {
 
     pub fn end(&mut self, line: Line) {
         self.running -= 1;
-        let (admitted, behind) = self.lines.get_mut(&line).expect("one of it has begun");
+        let (admitted, behind, moves) = self.lines.get_mut(&line).expect("one of it has begun");
         match behind.pop_front() {
-            Some(next) => self.ready.push_back((line, next)),
+            Some(next) => {
+                *moves += 1;
+                self.ready.push_back((line, next));
+            }
             None if *admitted == 1 => drop(self.lines.remove(&line)),
             None => *admitted -= 1,
         }
@@ -91,6 +99,7 @@ mod tests {
         assert_eq!(begin_all(&mut lines), [16_000]);
         lines.end(stuck);
         assert_eq!(begin_all(&mut lines), [ALIKE_AT_ONCE_MAX]);
+        assert_eq!([stuck, Line::Raises(Vnode(7))].map(|it| lines.moves_of(it)), [1, 0]);
     }
 
     #[test]

@@ -17,7 +17,7 @@ impl Client {
     pub async fn note_author(&self, handle: Handle, thread: u32) {
         if let Ok(opened) = self.parts.files.opened(handle) {
             opened.last_thread.set(thread);
-            self.parts.session.look_into(opened.author(), Look::Recent).await;
+            self.parts.session.look_into(opened.author(), Some(opened.file().ino), Look::Recent).await;
         }
     }
 

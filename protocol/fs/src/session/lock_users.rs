@@ -61,10 +61,23 @@ impl Session {
                 .is_some_and(|user| unsure.all(|it| self.0.lineages.verdict(user, file, it) == Some(false)))
     }
 
-    /// Must come before a program is judged, or it counts for all the locks of its user.
-    pub async fn look_into(&self, users: impl IntoIterator<Item = User>, mut look: Look) {
+    /// Must come before a program is judged, or it counts for all the locks of its user. `written` is the file whose
+    /// contents it is about to change.
+    pub async fn look_into(
+        &self,
+        users: impl IntoIterator<Item = User>,
+        written: Option<Ino>,
+        mut look: Look,
+    ) {
         self.sync_lease();
-        if self.0.unsure_files.borrow().is_empty() {
+        // A halt can last as long as a daemon, so one that bars a single file must cost nothing elsewhere.
+        let may_bar = |file: &Rc<File>, it: &Holding| {
+            Some(file.ino) == written
+                || it.halt() == Halt::AllChanges
+                || it.is_lost
+                || it.is_in_doubt(self.lease())
+        };
+        if self.0.unsure_files.borrow().is_empty() || !self.has_troubled_lock(may_bar) {
             return;
         }
         let users = users.into_iter().collect();
@@ -113,14 +126,14 @@ impl Session {
         if !self.has_unsure_lock(|file, _| file.ino == ino) {
             return false;
         }
-        self.look_into([user], Look::Recent).await;
+        self.look_into([user], None, Look::Recent).await;
         self.has_unsure_lock(|file, it| file.ino == ino && self.0.lineages.acts_for(user, file, it))
     }
 
     pub async fn check_sight(&self, user: User, stamp: u64) -> Result<()> {
         // The kernel's own reads ahead are nobody's.
         while user.thread != 0 && self.may_mislead(stamp) {
-            self.look_into([user], Look::Recent).await;
+            self.look_into([user], None, Look::Recent).await;
             let relies =
                 |is_lost| self.relies_on(&[user].into(), |it| it.stamp < stamp && it.is_lost == is_lost);
             if relies(true) {
@@ -161,7 +174,7 @@ impl Session {
     pub async fn await_locks(&self, file: Option<&File>, users: &BTreeSet<User>) -> LeaseId {
         loop {
             let lease = self.wait_for_lease().await.id;
-            self.look_into(users.iter().copied(), Look::Any).await;
+            self.look_into(users.iter().copied(), None, Look::Any).await;
             if self.sync_lease().is_none_or(|it| it.id != lease) {
                 continue;
             } else if !self.must_await_locks(file, users) {
@@ -180,7 +193,7 @@ impl Session {
             self.0.changes_under_way.borrow_mut().remove(&number);
             self.0.change_ended.notify();
         }
-        self.look_into(user, Look::New).await;
+        self.look_into(user, None, Look::New).await;
         loop {
             let lease = self.await_locks(None, &user.into_iter().collect()).await;
             if self.check_user(user).is_err()

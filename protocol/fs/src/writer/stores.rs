@@ -79,7 +79,7 @@ impl Writer {
             let charge = (CHARGE_PER_BYTE * stores.bytes()).max(EDIT_CHARGE_BYTES_MIN);
             let room = self.wait_for_room(&file, charge).await?;
             let mappers = self.files.present_and_former_mappers(&file);
-            self.session.look_into(mappers.filter_map(|it| it.mapper()), Look::Recent).await;
+            self.session.look_into(mappers.filter_map(|it| it.mapper()), Some(file.ino), Look::Recent).await;
             // Two holders that add one to the same count store the same bytes, and the later has lost its lock.
             let users = check_mappers()?;
             host.charge(Work::Bytes(stores.bytes()));

@@ -114,6 +114,22 @@ fn nor_is_it_written_until_it_has_been_locked_anew() {
 }
 
 #[test]
+fn only_those_who_write_the_halted_file_are_looked_at() {
+    let (world, ws) = cluster(6, 5);
+    let [job, other] = two_transactions(&ws);
+    job.lose_writes(JOURNAL);
+    let_all_be_saved(&world);
+    let looks = ws[4].kernel.looks.get();
+    other.write(FILE).and(other.remove_journal()).unwrap();
+    assert_eq!(ws[4].kernel.looks.get(), looks);
+
+    let halted = job.files[FILE];
+    let handle = other.run(async move |fs, _| fs.open(halted, Access::Write).await).unwrap();
+    let stranger = Job { handles: [handle; 2], ..other };
+    assert_eq!([&job, &stranger].map(|it| it.write(FILE)), [Err(Error::LockLost), Ok(())]);
+}
+
+#[test]
 fn a_journal_is_not_ended_once_its_locked_file_has_lost_writes() {
     let (_world, ws) = cluster(2, 5);
     let [job, other] = two_transactions(&ws);

@@ -53,6 +53,7 @@ pub struct KeepingKernel {
     pub writing_until: Cell<Instant>,
     /// By thread. Any other cannot be seen.
     pub lineages: RefCell<BTreeMap<u32, Lineage>>,
+    pub looks: Cell<usize>,
     /// What each process has mapped. With `None`, the look never ends.
     pub maps: RefCell<BTreeMap<u32, Option<Ino>>>,
     pub killed: RefCell<BTreeSet<u32>>,
@@ -72,6 +73,7 @@ impl KeepingKernel {
             growing_until,
             writing_until,
             lineages: RefCell::default(),
+            looks: Cell::default(),
             maps: RefCell::default(),
             killed: RefCell::default(),
         }
@@ -147,6 +149,7 @@ impl Kernel for KeepingKernel {
     }
 
     fn lineage(&self, thread: u32, _: Vec<Ino>) -> LocalBoxFuture<'static, Option<Lineage>> {
+        self.looks.update(|count| count + 1);
         let lineage = self.lineages.borrow().get(&thread).cloned();
         self.host.sleep(FORGETTING_TIME).map(|()| lineage).boxed_local()
     }
