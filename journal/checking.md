@@ -1941,7 +1941,7 @@ Other changes refuse more, with a clear error: `touch -d` no longer accepts a ma
 ## An eviction by the host
 | Test | Change | Verdict |
 |---|---|---|
-| N168, `scrub_reads_only_memory.py` | If the cached store has lost its pages, and so has a file that no node uses, the two passes are measured again ([N861](bugs/N860-N861-two-cases-that-failed-once.md)). Its bounds are the same, and it still fails if only the store's pages go. | To be checked. |
+| N168, `scrub_reads_only_memory.py` | If the cached store has lost its pages, and so has a file that no node uses, the two passes are measured again ([N861](bugs/N860-N861-two-cases-that-failed-once.md)). Its bounds are the same, and it still fails if only the store's pages go. | As strict, by a model that did not write it. A repeat needs the loss of pages that no node can have touched. |
 
 ## The emulated clock raced while the guest waited for a file
 At 8a9487c8, `so_it_is_on_linux_6_12` failed in a whole run: `larkfs keygen` gave "no answer in 120s". Nothing had hung. The guest powered down at 273 s of its own clock, in a suite that took 172 s.
