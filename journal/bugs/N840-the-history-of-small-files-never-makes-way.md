@@ -16,3 +16,5 @@ Each shard's answer to the chair now has its old records too, times its replicas
 
 ## Tests
 `the_history_of_deleted_small_files_makes_way_for_large_ones` in the simulator, and `history/history_of_small_files_makes_way.py`.
+
+What is left, at level 8 and until compaction, is the open bug N847.

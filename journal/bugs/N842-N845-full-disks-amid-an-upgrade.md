@@ -16,7 +16,7 @@ At level 8 the chair chooses as that release did: from 90%, in growing rounds, b
 ## Cost
 At level 8, deleting on full disks costs history within the reserve again (J7), since no other room exists. A chair that takes over after a job's deletion begins with the oldest (N615). Both end with the upgrade.
 
-**Removing a job's output bit by bit can still cost older history at level 8** (N614), as in that release. Dropping the newest first had been meant to spare it.
+**Removing a job's output bit by bit can still cost older history at level 8** (N614), as in that release. These losses at level 8 are the open bug N846. Dropping the newest first had been meant to spare it.
 `full_disks_keep_the_history.py job mixed` lost the scene in the only run of that release's rules, in 2 of 12 runs once rounds ended short of an earlier deletion, and in 1 of the 3 that finished on an overloaded host with the final rules.
 In that one the chair dropped the oldest. We believe that bytes which come free while others are deleted spoil its account of what each snapshot has.
 
