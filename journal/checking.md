@@ -1868,7 +1868,7 @@ The simulator's measure of how full a cluster is, which excuses `ENOSPC`, now le
 ## A seed of another version
 | Test | Change | Verdict |
 |---|---|---|
-| `a_seed_of_another_version` | Its seed claims version 99, and not 9, which this program now speaks. | As strict, by a model that did not write it. It still demands a harmless failure that names a version which this build does not speak. |
+| `a_seed_of_another_version`, and `a_peer_of_another_version_is_named_as_such` in the same way | Its seed claims version 99, and not 9, which this program now speaks. | As strict, by a model that did not write it. It still demands a harmless failure that names a version which this build does not speak. |
 
 ## A stranger with the locker's number
 | Test | Change | Verdict |

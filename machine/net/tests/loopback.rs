@@ -130,11 +130,11 @@ fn a_peer_of_another_version_is_named_as_such() {
     let address = listener.local_addr().unwrap();
     let future = thread::spawn(move || {
         let mut stream = listener.accept().unwrap().0;
-        stream.write_all(&[&b"larkfs\x09\x00"[..], &[0; 100]].concat()).unwrap();
+        stream.write_all(&[&b"larkfs\x63\x00"[..], &[0; 100]].concat()).unwrap();
         stream
     });
     let greeting = greet(address, &Keys::generate().parse().unwrap(), PATIENCE);
-    assert!(matches!(greeting, Err(HandshakeError::WrongVersion(9))));
+    assert!(matches!(greeting, Err(HandshakeError::WrongVersion(99))));
     future.join().unwrap();
 }
 
