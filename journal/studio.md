@@ -66,3 +66,7 @@ Twenty seconds into each run, the machine of the council's leader was cut off, a
 ## Again, with release 0.3
 **The questions:** does a rule for [long chunks](long-chunks.md) that works on one host also work behind a real round trip, on full cores? Twenty-four machines can say that.
 And does the release carry the whole peak, with a save p99 under 1 s? Its last run at full size was before the speed work, and showed a cost that grew with the cluster and that 24 nodes had hid. So that takes all 200 machines.
+
+## Again, with crowds
+**The questions:** how long does a save in place take beside 400 real readers, behind a round trip and on full cores, and who is last? Do one log and one lock serve 400 machines, with their manager inside its bound? One host cannot say: its nodes share a scheduler, a recall costs next to nothing, and no reader is slow by itself.
+The peak has gained `--crowds` for the first. An independent script of a fleet's work asks the second, on 100 machines with six nodes each. 40c8c4e3 and the new program run in turn on the same machines. The answers are in [where-the-time-goes.md](where-the-time-goes.md#crowds).

@@ -7,6 +7,7 @@ LONE = f"{QUIET} --calls --rounds 5 --read-size 1MB"
 SAVES = {
     # The victim is an idle node, because a writer has mostly given its shards away by then.
     "silent": f"{PEAK} --victim 23",
+    "crowds": f"{PEAK} --victim 23 --crowds",
     "silent-writer": PEAK,
     "killed-writer": f"{PEAK} --death kill",
     "calm": f"{PEAK} --death none",

@@ -29,6 +29,13 @@ fn the_peak_has_eight_readers_to_three_writers_and_says_when_packs_run_out() {
 }
 
 #[test]
+fn the_peak_times_its_crowds_apart() {
+    let (ok, report) = bench("crowds", SMALL_PEAK, &["--crowds"], 12);
+    assert!(ok, "{report}");
+    assert_eq!(report["crowds"].as_object().unwrap().len(), 5, "{report}");
+}
+
+#[test]
 fn a_fault_command_that_fails_fails_the_peak() {
     let (ok, report) = bench("fault", SMALL_PEAK, &["--fault-at", "1", "--fault-command", "false"], 2);
     assert!(!ok && report["failure_count"] == 1, "{report}");

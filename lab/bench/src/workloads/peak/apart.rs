@@ -14,7 +14,7 @@ use serde::{Deserialize, Serialize};
 use super::artist::save_first_versions;
 use super::figures::Figures;
 use super::scenes::{self, Contents, Scenes, directory_name, read_ledger};
-use super::{Options, Shape, browser, failures_of_reading_back, fresh_packs, render};
+use super::{Options, Shape, browser, crowds, failures_of_reading_back, fresh_packs, render};
 use crate::crew::{Crew, Outcome, alone};
 use crate::pack::{Pack, make_dirs, publish_share};
 use crate::report::Report;
@@ -86,6 +86,9 @@ pub fn run(options: &Options, part: usize, mounts: &[PathBuf]) -> Result<Report>
 
     let (mut crew, scenes) = (Crew::default(), Scenes::with_ledger(ledger.clone()));
     let (its_shape, habits) = (shape.clone(), options.habits);
+    if shape.crowds {
+        crowds::start(&mut crew, dir.clone(), part, &shape);
+    }
     if shape.readers.contains(&part) {
         crew.spawn(dir.clone(), move |client| render::work(client, &packs, &its_shape, habits));
     } else if shape.writers.contains(&part) {
@@ -123,6 +126,9 @@ fn prepare(options: &Options, shape: &Shape, part: usize, dir: &Path) -> Result<
         make(dir.into())?;
         shape.writers.clone().try_for_each(|writer| make(dir.join(directory_name(writer))))?;
         make_dirs(&packs[1..], dir)?;
+        if shape.crowds {
+            crowds::prepare(dir)?;
+        }
         write_note(dir, "packs", &packs)?;
     }
     let packs: Vec<Pack> = read_note(dir, "packs")?;

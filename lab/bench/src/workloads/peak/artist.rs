@@ -4,7 +4,7 @@ use std::thread;
 use std::time::Duration;
 
 use super::scenes::{SCENES_PER_WRITER, Scenes, scene_name};
-use super::{REST_AFTER_FAILURE, Shape};
+use super::{REST_AFTER_FAILURE, Shape, crowds};
 use crate::client::{CALL_BYTES, Client};
 use crate::data::Content;
 use crate::saving::Saving;
@@ -75,7 +75,8 @@ impl Habits {
             if let Some(step_s) = self.in_step {
                 thread::sleep(Duration::from_secs_f64(step_s - client.now_s() % step_s));
             }
-            if client.task(way.task, || way.save(client, &scene_name(writer, scene), &bytes)) {
+            let task = crowds::busy_task(writer, scene, shape).unwrap_or(way.task);
+            if client.task(task, || way.save(client, &scene_name(writer, scene), &bytes)) {
                 note(scene, Some(content));
                 thread::sleep(self.rest.unwrap_or_default().mul_f64(fastrand::f64()));
             } else {

@@ -13,10 +13,26 @@ pub(super) const BROWSE: &str = "browse";
 pub(super) const REFRESH_GAP: Duration = Duration::from_millis(500);
 
 pub(super) fn work(client: &Client, shape: &Shape) {
-    thread::sleep(REFRESH_GAP.mul_f64(fastrand::f64()));
+    keep_showing(client, shape, BROWSE, REFRESH_GAP, || {
+        directory_name(fastrand::usize(shape.writers.clone()))
+    });
+}
+
+/// Until time is up, shows one directory that `pick` names after each `gap`.
+pub(super) fn keep_showing(
+    client: &Client,
+    shape: &Shape,
+    task: &'static str,
+    gap: Duration,
+    pick: impl Fn() -> String,
+) {
+    let rest = |time: Duration| {
+        thread::sleep(time.min(Duration::from_secs_f64((f64::from(shape.seconds) - client.now_s()).max(0.0))))
+    };
+    rest(gap.mul_f64(fastrand::f64()));
     while client.now_s() < shape.seconds.into() {
-        client.task(BROWSE, || show(client, &directory_name(fastrand::usize(shape.writers.clone()))));
-        thread::sleep(REFRESH_GAP);
+        client.task(task, || show(client, &pick()));
+        rest(gap);
     }
 }
 

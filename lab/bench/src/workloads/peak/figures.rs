@@ -8,7 +8,7 @@ use serde::Serialize;
 
 use super::browser::BROWSE;
 use super::encounters::Role;
-use super::{LOAD, LOAD_SCENE, Shape};
+use super::{LOAD, LOAD_SCENE, Shape, crowds};
 use crate::client::{CallTimes, Span};
 use crate::crew::Outcome;
 use crate::saving::Saving;
@@ -39,6 +39,8 @@ pub struct Figures {
     scene_load: Latency,
     /// Listing a directory in which an artist is saving, with each entry's attributes.
     browse: Latency,
+    /// The tasks that `--crowds` adds.
+    crowds: BTreeMap<&'static str, Latency>,
     save_p99_to_wire: Option<f64>,
     pack_load_p99_to_wire: Option<f64>,
     /// Bytes that were new to their node, within the run's seconds.
@@ -150,6 +152,11 @@ impl Figures {
             save_by_way: ways.into_iter().map(|way| (way, waits(&|task| task.what == way))).collect(),
             scene_load: waits(&|task| task.what == LOAD_SCENE),
             browse: waits(&|task| task.what == BROWSE),
+            crowds: crowds::TASKS
+                .into_iter()
+                .filter(|_| shape.crowds)
+                .map(|name| (name, waits(&|task| task.what == name)))
+                .collect(),
             reread_mb: megabytes(spared.iter().filter_map(|outcome| outcome.log.reread_bytes).sum()),
             save_calls_s: mean_calls(spared, 0.0),
             slowest_hundredth_calls_s: mean_calls(spared, save.p99_s),
@@ -270,6 +277,9 @@ impl fmt::Display for Figures {
         if self.scene_load.count > 0 {
             row("scene load", self.scene_load, None)?;
             row("browse", self.browse, None)?;
+        }
+        for (task, &latency) in &self.crowds {
+            row(task, latency, None)?;
         }
         if let Some(fault) = &self.fault {
             row("save, 10 s after fault", fault.save_after, None)?;

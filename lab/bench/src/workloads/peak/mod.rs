@@ -2,6 +2,7 @@
 //!
 //! Artists save and renders read with the calls that real programs make: see [`crate::saving`] and [`crate::reading`].
 //! Renders also read fresh scenes, and each artist has a file [`browser`] open. With a victim, there are [`encounters`].
+//! With `--crowds`, there are [`crowds`].
 //!
 //! Everyone works back to back until time is up; what is in flight then finishes, and is timed.
 //! Afterwards each writer's last saves are read back through another mount.
@@ -9,6 +10,7 @@
 mod apart;
 mod artist;
 mod browser;
+mod crowds;
 mod encounters;
 mod figures;
 mod render;
@@ -53,6 +55,12 @@ pub struct Options {
     /// browses or reads a scene, and a reader stops when it has loaded every pack
     #[arg(long)]
     pub plain: bool,
+    // It measures harder traffic, and gains nothing itself. It is off so that the figures compare with earlier ones.
+    // Turn it on to see what readers cost a save in place (journal/where-the-time-goes.md).
+    /// Renders also read scenes that are saved in place, a few far more than the rest, and publish frames, which artists
+    /// browse
+    #[arg(long, conflicts_with_all = ["plain", "write_size", "section_size", "in_place", "no_fsync"])]
+    pub crowds: bool,
     /// How long clients go on starting new work
     #[arg(long, default_value_t = 30, value_parser = clap::value_parser!(u32).range(1..))]
     pub seconds: u32,
@@ -94,6 +102,7 @@ pub struct Options {
 #[derive(Clone, Debug, Serialize)]
 struct Shape {
     plain: bool,
+    crowds: bool,
     mounts: usize,
     readers: Range<usize>,
     writers: Range<usize>,
@@ -119,6 +128,7 @@ impl Shape {
         let packs = (budget / pack_bytes).min(options.link.map_or(u64::MAX, enough));
         Shape {
             plain: options.plain,
+            crowds: options.crowds,
             mounts,
             readers: first_reader..first_writer,
             writers: first_writer..first_writer + writers,
@@ -176,6 +186,9 @@ pub fn run(options: &Options, mounts: &[PathBuf]) -> Result<Report> {
         let shape = shape.clone();
         crew.spawn(scratch.dir(writer), move |client| browser::work(client, &shape));
     }
+    for mount in (0..shape.mounts).filter(|_| shape.crowds) {
+        crowds::start(&mut crew, scratch.dir(mount), mount, &shape);
+    }
     let (began, is_struck) = (crew.began, Arc::new(OnceLock::new()));
     if let Some((encounters, at)) = encounters.as_ref().zip(fault_at) {
         encounters.start(&mut crew, &scratch, at, &is_struck);
@@ -221,6 +234,9 @@ fn prepare(options: &Options, shape: &Shape, scratch: &Scratch) -> Result<Arc<[P
     for writer in shape.writers.clone() {
         let maker = if options.plain && !options.shared_setup { writer } else { 0 };
         alone(scratch.dir(maker), move |client| client.make_dir(&directory_name(writer)))?;
+    }
+    if shape.crowds {
+        crowds::prepare(&scratch.dir(0))?;
     }
     let (mut crew, size) = (Crew::default(), shape.save_bytes);
     for writer in shape.writers.clone().filter(|_| !shape.plain) {
