@@ -7,11 +7,13 @@
 //! Where Linux allows it, the borrower also gets an [escort].
 
 mod escort;
+mod trial;
 
 use std::sync::atomic::AtomicU32;
 use std::sync::atomic::Ordering::SeqCst;
 
 use self::escort::Escort;
+use self::trial::Trial;
 use crate::linux::callers::lock_loans;
 
 /// Worth nine ordinary threads, and less than those that leases depend on.
@@ -28,11 +30,19 @@ pub(crate) struct Stream {
     /// Whether the thread has got its loan, once that has been tried.
     has_loan: Option<bool>,
     escort: Escort,
+    pub trial: Trial,
 }
 
 impl Stream {
     pub fn new(borrower: &'static AtomicU32) -> Stream {
-        Stream { borrower, thread: 0, streak: 0, has_loan: None, escort: Escort::default() }
+        Stream {
+            borrower,
+            thread: 0,
+            streak: 0,
+            has_loan: None,
+            escort: Escort::default(),
+            trial: Trial::default(),
+        }
     }
 
     /// Comes before the write is answered.
@@ -46,9 +56,10 @@ impl Stream {
         if self.streak >= STREAK_MIN && thread != 0 {
             let lend =
                 || reschedule(thread, Terms::ORDINARY, Terms::LENT, || self.borrower.store(thread, SeqCst));
-            if *self.has_loan.get_or_insert_with(lend) {
+            if self.trial.has('n') && *self.has_loan.get_or_insert_with(lend) && self.trial.has('e') {
                 self.escort.note_write(thread);
             }
+            self.trial.note_write(thread);
         }
     }
 
@@ -60,6 +71,7 @@ impl Stream {
     /// No write has come in time, or another request has.
     pub fn note_gap(&mut self) {
         self.streak /= 2;
+        self.trial.end();
         if let Some(has_loan) = self.has_loan.take() {
             self.escort.end();
             // The keeper may have cleared the note just before the loan was made.

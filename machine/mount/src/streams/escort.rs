@@ -130,7 +130,7 @@ pub(super) fn demote(writer: u32) {
 }
 
 /// This thread is not bound to that core, since the threads that it starts would be too.
-fn move_to(core: usize) {
+pub(super) fn move_to(core: usize) {
     let allowed = Some(core).filter(|&it| it != sched_getcpu()).and_then(|_| sched_getaffinity(None).ok());
     if let Some(allowed) = allowed.filter(|it| core < CpuSet::MAX_CPU && it.is_set(core)) {
         let mut only = CpuSet::new();
