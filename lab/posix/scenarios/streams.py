@@ -1,11 +1,11 @@
 """Small writes in sequence, which the mount answers before the rest of the node has seen them. Nobody may notice."""
 
+import contextlib
 import fcntl
 import itertools
 import mmap
 import os
 import random
-import signal
 
 from scenario import *
 from users import HOLDER, STRANGER, become
@@ -19,6 +19,11 @@ def stream(file, start, calls):
     for _ in range(calls):
         start += os.pwrite(file.fileno(), CONTENTS[start : start + random.randint(1, 9000)], start)
     return start
+
+
+def name_of(comm):
+    with contextlib.suppress(FileNotFoundError, ProcessLookupError):
+        return comm.read_text().strip()
 
 
 def mapped(file):
@@ -191,27 +196,33 @@ def a_pause_loses_no_part_of_a_stream_but_stops_one_whose_lock_is_lost(a, b, *_)
 
 
 @real_time_scenario
-def a_writer_keeps_no_priority_that_a_frozen_node_has_lent_it(a, b, *_):
-    node = fault("none", 1)
+def an_escort_raises_a_thread_of_the_node_and_never_the_writer(a, b, *_):
+    threads = Path(f"/proc/{fault('none', 1)}/task").glob("*/comm")
+    readers = [int(it.parent.name) for it in threads if name_of(it) == "fuse"]
 
-    def terms():
-        return os.sched_getscheduler(0), os.getpriority(os.PRIO_PROCESS, 0)
+    def is_escorted():
+        return any(os.sched_getscheduler(it) & ~os.SCHED_RESET_ON_FORK == os.SCHED_FIFO for it in readers)
 
     def write():
         os.sched_setscheduler(0, os.SCHED_OTHER, os.sched_param(0)), os.setpriority(os.PRIO_PROCESS, 0, 0)
         limit = time.monotonic() + WAIT_SECONDS_MAX
         with opened(b / "f", "wb") as file:
-            while terms()[0] != os.SCHED_RR | os.SCHED_RESET_ON_FORK:
+            for count in itertools.count():
                 assert time.monotonic() < limit, "it never got an escort"
                 os.pwrite(file.fileno(), b"1", 0)
-            os.kill(node, signal.SIGSTOP)
-            try:
-                eventually(lambda: terms() == (os.SCHED_OTHER, 0))
-            finally:
-                os.kill(node, signal.SIGCONT)
+                equal((os.sched_getscheduler(0), os.getpriority(os.PRIO_PROCESS, 0)), (os.SCHED_OTHER, 0))
+                if count > 1000 and is_escorted():
+                    break
+                # A late write is what a busy machine looks like.
+                if count % 50 == 0:
+                    time.sleep(0.001)
 
+    # A node that has been started with a low priority gives no escort.
+    lowered = {it: nice for it in readers if (nice := os.getpriority(os.PRIO_PROCESS, it)) > 0}
+    [os.setpriority(os.PRIO_PROCESS, it, 0) for it in lowered]
     finish(start(write))
-    fault("await-health", 0)
+    [os.setpriority(os.PRIO_PROCESS, it, nice) for it, nice in lowered.items()]
+    assert not is_escorted()
     equal((a / "f").read_bytes(), b"1")
 
 

@@ -40,7 +40,6 @@ use crate::connection::Connection;
 use crate::link::hangs_up_within;
 use crate::linux::caches;
 use crate::shared::{Holder, Shared, Slot};
-use crate::streams;
 
 /// How long calls wait for a node that has crashed to be started again.
 const RESTART_TIME_MAX: Duration = Duration::from_secs(60);
@@ -104,7 +103,6 @@ pub fn keeper() -> io::Result<()> {
         let is_lapsed = shared.deadline().is_none();
         if is_lapsed {
             shared.hurried.end_loan();
-            streams::end_loan(&shared.borrower);
         }
         let can_collect = is_lapsed && stand_in.act(&mut sweep);
         let is_swept = bar.update() & sweep.advance(&shared.slots);

@@ -43,8 +43,8 @@ pub(crate) struct Shared {
     pub last_stopped: AtomicU32,
     /// The present keeper's process id. Any other keeper ends.
     pub keeper: AtomicU32,
-    /// The thread that may have a [loan of priority](crate::streams), or zero.
-    pub borrower: AtomicU32,
+    /// 40c8c4e3 takes this for a thread to which it has lent priority.
+    no_borrower: AtomicU32,
     /// When that will next have run.
     pub keeper_due: SharedInstant,
     /// From then on, calls fail instead of waiting for a node.

@@ -1,171 +1,264 @@
-//! Lending priority to a thread while it writes in small calls, one straight after another.
+//! Answering a thread that writes in small calls, one after another.
 //!
-//! On a local disk it would keep its core. Here it sleeps in every call, and on a busy machine it then spends half its time
-//! queueing for a core (journal/new-mount-at-the-peak.md). Only one thread has a loan at a time, and only while its next
-//! write is awaited. The keeper ends a loan for a node that cannot.
+//! Each call wakes two threads. While cores are idle, Linux wakes each on one of those, and the reader does best to stay awake.
+//! While they are full, both would queue for a core in every call. The writer then gets an **escort**: the reader becomes a
+//! real-time thread, moves to the writer's core, and sleeps between its requests. It thus runs the moment that the writer sleeps,
+//! and the writer keeps its place in that core's queue (journal/escorts.md).
 //!
-//! Where Linux allows it, the borrower also gets an [escort].
+//! The writer's own priority is never touched. It must have an ordinary turn before each request, so an escort starves nobody.
 
-mod escort;
-mod trial;
+use rustix::process::getpriority_process;
+use rustix::thread::{CpuSet, sched_getaffinity, sched_getcpu, sched_setaffinity};
 
-use std::sync::atomic::AtomicU32;
-use std::sync::atomic::Ordering::SeqCst;
+use crate::linux::callers::core_of;
+use crate::linux::policy::{policy_of, set_policy};
 
-use self::escort::Escort;
-use self::trial::Trial;
-use crate::linux::callers::lock_loans;
-
-/// Worth nine ordinary threads, and less than those that leases depend on.
-const NICE: i32 = -10;
-/// The shortest that Linux allows. Since 6.12 it lets a thread that wakes go first.
-const SLICE_NANOS: u64 = 100_000;
 const STREAK_MIN: u32 = 8;
+const ESCORT_PRIORITY: i32 = 1;
+/// While it is bound to one core, the reader cannot escape a real-time program that has that core.
+const MOVING_PRIORITY: i32 = 99;
+/// Finding the writer's core costs about as much as a write.
+const WRITES_PER_LOOK: u32 = 32;
+const WRITES_PER_LOOK_AFTER_PARTING: u32 = 4;
+/// A writer that has left the reader's core so often in a row has idle cores to go to.
+const PARTINGS_MAX: u32 = 3;
+/// A futile escort costs as much as fifteen writes.
+const WRITES_BETWEEN_TRIES: u32 = 128;
 
+#[derive(Default)]
 pub(crate) struct Stream {
-    borrower: &'static AtomicU32,
     thread: u32,
-    /// Rises with each write, and is halved by each gap.
+    /// Rises with each write, and is halved by each other request.
     streak: u32,
-    /// Whether the thread has got its loan, once that has been tried.
-    has_loan: Option<bool>,
-    escort: Escort,
-    pub trial: Trial,
+    crowding: Crowding,
+    is_escorted: bool,
 }
 
 impl Stream {
-    pub fn new(borrower: &'static AtomicU32) -> Stream {
-        Stream {
-            borrower,
-            thread: 0,
-            streak: 0,
-            has_loan: None,
-            escort: Escort::default(),
-            trial: Trial::default(),
-        }
-    }
-
     /// Comes before the write is answered.
     pub fn note_write(&mut self, thread: u32) {
         if thread != self.thread {
-            self.note_gap();
             (self.thread, self.streak) = (thread, 0);
         }
         self.streak = (self.streak + 1).min(2 * STREAK_MIN);
         // A thread in another process namespace has no number here.
-        if self.streak >= STREAK_MIN && thread != 0 {
-            let lend =
-                || reschedule(thread, Terms::ORDINARY, Terms::LENT, || self.borrower.store(thread, SeqCst));
-            if self.trial.has('n') && *self.has_loan.get_or_insert_with(lend) && self.trial.has('e') {
-                self.escort.note_write(thread);
-            }
-            self.trial.note_write(thread);
+        let is_stream = self.streak >= STREAK_MIN && thread != 0;
+        if is_stream && self.crowding.is_look_due() {
+            self.follow_writer();
         }
+        self.escort(is_stream && self.crowding.is_crowded);
     }
 
-    /// No request was there when the reader looked for the next.
-    pub fn note_wait(&mut self) {
-        self.escort.note_wait();
-    }
-
-    /// No write has come in time, or another request has.
-    pub fn note_gap(&mut self) {
+    pub fn note_other_request(&mut self) {
         self.streak /= 2;
-        self.trial.end();
-        if let Some(has_loan) = self.has_loan.take() {
-            self.escort.end();
-            // The keeper may have cleared the note just before the loan was made.
-            if has_loan {
-                self.borrower.store(self.thread, SeqCst);
+        self.escort(false);
+    }
+
+    /// The reader has stayed awake for the next write, and that was late, or the reader has lost its core meanwhile.
+    pub fn note_delay(&mut self) {
+        self.crowding.note_delay();
+    }
+
+    /// If so, this thread must wait for nothing but by sleeping, since it would keep its core from whoever it waits for.
+    pub fn is_escorted(&self) -> bool {
+        self.is_escorted
+    }
+
+    fn escort(&mut self, is_wanted: bool) {
+        if is_wanted && !self.is_escorted {
+            self.is_escorted = is_ordinary() && set_priority(ESCORT_PRIORITY);
+            if !self.is_escorted {
+                self.crowding.give_up();
             }
-            end_loan(self.borrower);
+        } else if !is_wanted && std::mem::take(&mut self.is_escorted) {
+            set_priority(0);
+        }
+    }
+
+    fn follow_writer(&mut self) {
+        self.escort(true);
+        if self.is_escorted {
+            let elsewhere = core_of(self.thread).filter(|&core| core != sched_getcpu());
+            self.crowding.note_look(elsewhere.is_none());
+            elsewhere.filter(|_| self.crowding.is_crowded).into_iter().for_each(move_to);
         }
     }
 }
 
-pub(crate) fn end_loan(borrower: &AtomicU32) {
-    if let thread @ 1.. = borrower.load(SeqCst) {
-        escort::demote(thread);
-        reschedule(thread, Terms::LENT, Terms::ORDINARY, || ());
-        let _or_there_is_another = borrower.compare_exchange(thread, 0, SeqCst, SeqCst);
+/// Whether the machine's cores are full, as far as the writes have shown. That outlasts a stream.
+#[derive(Default)]
+struct Crowding {
+    is_crowded: bool,
+    partings: u32,
+    /// Until the next look, or until a delay counts again.
+    writes_left: u32,
+}
+
+impl Crowding {
+    fn note_delay(&mut self) {
+        self.is_crowded |= self.writes_left == 0;
+    }
+
+    /// For each write of a stream.
+    fn is_look_due(&mut self) -> bool {
+        self.writes_left = self.writes_left.saturating_sub(1);
+        self.is_crowded && self.writes_left == 0
+    }
+
+    fn note_look(&mut self, are_together: bool) {
+        self.partings = if are_together { 0 } else { self.partings + 1 };
+        match self.partings {
+            0 => self.writes_left = WRITES_PER_LOOK,
+            1..PARTINGS_MAX => self.writes_left = WRITES_PER_LOOK_AFTER_PARTING,
+            _ => self.give_up(),
+        }
+    }
+
+    fn give_up(&mut self) {
+        *self = Crowding { writes_left: WRITES_BETWEEN_TRIES, ..Crowding::default() };
     }
 }
 
-#[derive(Clone, Copy)]
-struct Terms {
-    nice: i32,
-    flags: u64,
-    slice_nanos: u64,
+/// Whether the operator has neither chosen a policy for this thread nor lowered its priority.
+fn is_ordinary() -> bool {
+    policy_of(0) & !libc::SCHED_RESET_ON_FORK == libc::SCHED_OTHER
+        && getpriority_process(None).is_ok_and(|nice| nice <= 0)
 }
 
-impl Terms {
-    const ORDINARY: Terms = Terms { nice: 0, flags: 0, slice_nanos: 0 };
-    /// What the thread starts does not inherit them.
-    const LENT: Terms =
-        Terms { nice: NICE, flags: libc::SCHED_FLAG_RESET_ON_FORK as u64, slice_nanos: SLICE_NANOS };
+/// Of this thread, where zero is none in real time. The threads that it starts do not inherit it. A container may forbid it.
+fn set_priority(priority: i32) -> bool {
+    let policy = if priority == 0 { libc::SCHED_OTHER } else { libc::SCHED_FIFO };
+    set_policy(0, policy | libc::SCHED_RESET_ON_FORK, priority)
 }
 
-/// False if the thread has gone, if somebody has given it other terms than `from`, or if the node lacks the right.
-/// `before` is called only for a thread that has those terms.
-#[expect(unsafe_code)]
-fn reschedule(thread: u32, from: Terms, to: Terms, before: impl FnOnce()) -> bool {
-    let (_turn, size) = (lock_loans(), size_of::<libc::sched_attr>() as u32);
-    // SAFETY: it is only integers.
-    let mut attr: libc::sched_attr = unsafe { std::mem::zeroed() };
-    // SAFETY: the kernel writes at most `size` bytes.
-    if unsafe { libc::syscall(libc::SYS_sched_getattr, thread, &raw mut attr, size, 0) } != 0
-        || (attr.sched_policy, attr.sched_nice, attr.sched_flags)
-            != (libc::SCHED_OTHER as u32, from.nice, from.flags)
+/// This thread is not left bound to that core, since the threads that it starts would be too.
+fn move_to(core: usize) {
+    let allowed = sched_getaffinity(None).ok().filter(|it| core < CpuSet::MAX_CPU && it.is_set(core));
+    if let Some(allowed) = allowed
+        && set_priority(MOVING_PRIORITY)
     {
-        return false;
+        let mut only = CpuSet::new();
+        only.set(core);
+        let _or_it_stays = sched_setaffinity(None, &only).and_then(|()| sched_setaffinity(None, &allowed));
+        set_priority(ESCORT_PRIORITY);
     }
-    before();
-    (attr.sched_nice, attr.sched_flags, attr.sched_runtime) = (to.nice, to.flags, to.slice_nanos);
-    // SAFETY: the kernel only reads `attr`, which states its own size.
-    unsafe { libc::syscall(libc::SYS_sched_setattr, thread, &raw const attr, 0) == 0 }
 }
 
 #[cfg(test)]
 mod tests {
-    use rustix::process::{geteuid, getpriority_process, setpriority_process};
+    use std::sync::mpsc;
+    use std::thread;
+
+    use rustix::process::setpriority_process;
 
     use super::*;
+    use crate::linux::callers::this_thread;
+
+    fn is_real_time() -> bool {
+        policy_of(0) & !libc::SCHED_RESET_ON_FORK == libc::SCHED_FIFO
+    }
+
+    fn bind_to(core: usize) {
+        let mut only = CpuSet::new();
+        only.set(core);
+        sched_setaffinity(None, &only).unwrap();
+    }
+
+    /// Runs `test` as an ordinary thread, with a writer that sleeps on the same core.
+    fn beside_a_writer(test: impl FnOnce(u32) + Send) {
+        if !thread::spawn(|| set_priority(MOVING_PRIORITY)).join().unwrap() {
+            return println!("SKIPPED escorts, which need real-time priority");
+        }
+        let reader = || {
+            assert!(set_priority(0) && setpriority_process(None, 0).is_ok());
+            bind_to(sched_getcpu());
+            let (tell, told) = mpsc::sync_channel(0);
+            thread::spawn(move || (0..2).try_for_each(|_| tell.send(this_thread())));
+            test(told.recv().unwrap());
+        };
+        thread::scope(|scope| scope.spawn(reader).join().unwrap());
+    }
+
+    fn write(stream: &mut Stream, writer: u32, count: u32) {
+        (0..count).for_each(|_| stream.note_write(writer));
+    }
 
     #[test]
-    fn a_loan_lasts_as_long_as_its_stream_and_overrides_nobodys_choice() {
-        static BORROWER: AtomicU32 = AtomicU32::new(0);
-        if !geteuid().is_root() || setpriority_process(None, NICE).is_err() {
-            return;
-        }
-        let (mut stream, me) = (Stream::new(&BORROWER), rustix::thread::gettid().as_raw_pid() as u32);
-        let write = |stream: &mut Stream, count| (0..count).for_each(|_| stream.note_write(me));
-        let (nice, renice) =
-            (|| getpriority_process(None).unwrap(), |to| setpriority_process(None, to).unwrap());
+    fn an_escort_needs_a_stream_and_a_delay_and_raises_only_the_reader() {
+        beside_a_writer(|writer| {
+            let mut stream = Stream::default();
+            write(&mut stream, writer, 100);
+            assert!(!is_real_time());
+            stream.note_delay();
+            let ends: [fn(&mut Stream); 2] = [Stream::note_other_request, |it| it.note_write(0)];
+            for end in ends {
+                write(&mut stream, writer, 100);
+                assert!(is_real_time() && stream.is_escorted());
+                assert_eq!(policy_of(writer), libc::SCHED_OTHER);
+                assert!(!thread::spawn(is_real_time).join().unwrap());
+                end(&mut stream);
+                assert!(!is_real_time() && !stream.is_escorted());
+            }
+            for _ in 0..100 {
+                write(&mut stream, writer, 2);
+                assert!(!is_real_time());
+                stream.note_other_request();
+            }
+        })
+    }
 
-        renice(0);
-        for _ in 0..100 {
-            write(&mut stream, 2);
-            assert_eq!(nice(), 0);
-            stream.note_gap();
+    #[test]
+    fn a_reader_whose_priority_the_operator_has_lowered_gives_no_escort() {
+        let ways: [fn() -> bool; 2] =
+            [|| setpriority_process(None, 3).is_ok(), || set_policy(0, libc::SCHED_BATCH, 0)];
+        for lower in ways {
+            beside_a_writer(|writer| {
+                assert!(lower());
+                let mut stream = Stream::default();
+                stream.note_delay();
+                write(&mut stream, writer, 100);
+                assert!(!is_real_time() && !stream.is_escorted());
+            })
         }
-        let end_with_no_note = |stream: &mut Stream| {
-            BORROWER.store(0, SeqCst);
-            stream.note_gap()
+    }
+
+    #[test]
+    fn a_writer_that_keeps_leaving_shows_idle_cores_until_a_later_delay() {
+        let mut crowding = Crowding::default();
+        let write = |crowding: &mut Crowding, count, are_together: fn(u32) -> bool| {
+            let mut looks = 0;
+            for _ in 0..count {
+                if crowding.is_look_due() {
+                    looks += 1;
+                    crowding.note_look(are_together(looks));
+                }
+            }
+            looks
         };
-        let ends: [fn(&mut Stream); 4] =
-            [Stream::note_gap, end_with_no_note, |it| it.note_write(0), |_| end_loan(&BORROWER)];
-        for end in ends {
-            write(&mut stream, STREAK_MIN);
-            assert_eq!((nice(), std::thread::spawn(nice).join().unwrap()), (NICE, 0));
-            end(&mut stream);
-            assert_eq!(nice(), 0);
-        }
-        stream.note_gap();
+        crowding.note_delay();
+        write(&mut crowding, 1000, |look| look % 2 == 0);
+        assert!(crowding.is_crowded);
+        assert!(write(&mut crowding, 100, |_| false) <= PARTINGS_MAX);
+        crowding.note_delay();
+        assert_eq!(write(&mut crowding, 1000, |_| true), 0);
+        crowding.note_delay();
+        assert!(crowding.is_crowded);
+    }
 
-        write(&mut stream, STREAK_MIN);
-        renice(5);
-        stream.note_gap();
-        write(&mut stream, STREAK_MIN);
-        assert_eq!(nice(), 5);
+    #[test]
+    fn the_reader_goes_to_the_writers_core_and_is_not_bound_to_it() {
+        let allowed = sched_getaffinity(None).unwrap();
+        beside_a_writer(|_| {
+            sched_setaffinity(None, &allowed).unwrap();
+            for core in (0..CpuSet::MAX_CPU).filter(|&core| allowed.is_set(core)).take(2) {
+                // Another real-time thread may send it on at once.
+                let arrives = |_| {
+                    move_to(core);
+                    core_of(this_thread()) == Some(core)
+                };
+                assert!((0..10_000).any(arrives));
+                assert_eq!(sched_getaffinity(None).unwrap(), allowed);
+            }
+        })
     }
 }

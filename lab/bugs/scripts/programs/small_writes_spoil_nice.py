@@ -1,6 +1,6 @@
 """N626 and N683: an ordinary user's job writes some lines to its log, and then lowers its own priority.
 
-`nice(5)` leaves it at -5 for good, and `SCHED_BATCH` is refused. With `control` it sleeps in between.
+Exits 1 unless `nice(5)` leaves it at 5, and `SCHED_BATCH` is allowed. With `control` it sleeps in between.
 """
 
 import os
@@ -31,7 +31,6 @@ def job(path, lower):
 
 
 def case(cluster):
-    # Only a thread of ordinary priority gets a loan.
     os.setpriority(os.PRIO_PROCESS, 0, 0)
     log = shared_directory(cluster, "farm")[0] + "/log"
     seen = {name: {as_user(1000, partial(job, log, lower)) for _ in range(TRIES)} for name, (lower, _) in WAYS.items()}

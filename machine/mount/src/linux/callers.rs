@@ -1,7 +1,6 @@
 //! What a request does not say about the thread that made it, and the machine's settings that bear on its rights.
 
 use std::ops::Range;
-use std::sync::{Mutex, PoisonError};
 use std::time::Duration;
 use std::{fs, io};
 
@@ -158,16 +157,6 @@ pub fn core_of(thread: u32) -> Option<usize> {
     stat.rsplit_once(')')?.1.split_whitespace().nth(CORE_FIELD)?.parse().ok()
 }
 
-/// How long it may run with a real-time policy, without sleeping. `prlimit` would need `CAP_SYS_RESOURCE` for another user's.
-pub fn real_time_limit(thread: u32) -> Option<Duration> {
-    let limits = read(thread, "limits")?;
-    let both = limits.lines().find_map(|line| line.strip_prefix("Max realtime timeout"))?;
-    match both.split_whitespace().next()? {
-        "unlimited" => Some(Duration::MAX),
-        micros => micros.parse().ok().map(Duration::from_micros),
-    }
-}
-
 pub fn awaits_lock(thread: u32) -> bool {
     let is_deep_asleep =
         || stat_fields(thread).is_some_and(|it| it.first().is_some_and(|state| state == "D"));
@@ -254,12 +243,6 @@ pub async fn system_call(host: Host, looks: Looks, thread: u32) -> SystemCall {
 /// Whether a write's own flags have it append, if they say.
 pub(super) fn append_flag(flags: i32) -> Option<bool> {
     (flags & (libc::RWF_APPEND | libc::RWF_NOAPPEND) != 0).then_some(flags & libc::RWF_APPEND != 0)
-}
-
-/// Otherwise one loan of priority could be taken for the thread's own policy.
-pub fn lock_loans() -> impl Drop {
-    static ONE_AT_A_TIME: Mutex<()> = Mutex::new(());
-    ONE_AT_A_TIME.lock().unwrap_or_else(PoisonError::into_inner)
 }
 
 /// A machine that does not say is taken to be the strictest.

@@ -4,10 +4,10 @@
 
 use std::sync::atomic::AtomicU64;
 use std::sync::atomic::Ordering::SeqCst;
+use std::sync::{Mutex, PoisonError};
 use std::thread;
 use std::time::Duration;
 
-use super::callers::lock_loans;
 use super::policy::{policy_of, set_policy};
 
 const LOAN_TIME: Duration = Duration::from_micros(200);
@@ -19,7 +19,9 @@ pub(crate) struct Hurried(AtomicU64);
 
 impl Hurried {
     pub fn lend_to(&self, thread: u32) {
-        let (_turn, own) = (lock_loans(), policy_of(thread));
+        // Otherwise one loan could be taken for the thread's own policy.
+        static ONE_AT_A_TIME: Mutex<()> = Mutex::new(());
+        let (_turn, own) = (ONE_AT_A_TIME.lock().unwrap_or_else(PoisonError::into_inner), policy_of(thread));
         let is_ordinary = matches!(
             own & !libc::SCHED_RESET_ON_FORK,
             libc::SCHED_OTHER | libc::SCHED_BATCH | libc::SCHED_IDLE
