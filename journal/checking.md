@@ -1938,6 +1938,11 @@ A model that wrote none of the changes read every change to an existing test up 
 
 Other changes refuse more, with a clear error: `touch -d` no longer accepts a marked file, a restore leaves files that may be amid a save or have become more readable, a backup refuses NTFS, FAT and NFSv4, and Berkeley DB must be recovered after a loss.
 
+## A writer is lent nothing
+| Test | Change | Verdict |
+|---|---|---|
+| `a_writer_keeps_no_priority_that_a_frozen_node_has_lent_it`, and the unit tests in `mount/streams.rs` | They demanded the loan that [N626](bugs/N626-N683-J31-a-loan-spoils-nice.md) has removed. `an_escort_raises_a_thread_of_the_node_and_never_the_writer` demands that the writer has no loan after any call, that the node's thread does become real-time, and that `close` ends that. | To be checked. |
+
 ## An eviction by the host
 | Test | Change | Verdict |
 |---|---|---|

@@ -84,3 +84,11 @@ Only a node that then dies within that one stream can still leave the loan behin
 
 ## No escort for other users
 The limit on real time was read with `prlimit`, which needs `CAP_SYS_RESOURCE` for another user's process. A node in a container may lack that, and so escorted only root. Every benchmark ran as root, and none showed it. It now reads `/proc/TID/limits`.
+
+## Without a loan
+All of the above is how 40c8c4e3 did it. A program could see its loan and spoil it ([N626](bugs/N626-N683-J31-a-loan-spoils-nice.md)), so now only the node's own thread is changed.
+
+One of the two threads must be able to run at once, or each call waits twice in the queue of a full core. That need not be the writer. **A real-time reader that sleeps on the writer's core** runs the moment that the writer sleeps, and when it sleeps again Linux picks anew, so the writer is not held up by the rest of another thread's slice.
+But while any core is idle, Linux wakes the writer there, and each call then wakes two halted cores. So the reader stays awake as an ordinary thread until a write is late, and goes back to that once the writer has left it three times in a row.
+
+The ways are behind letters in the commit "Try ways of answering small writes that leave the writer's scheduling alone".

@@ -470,7 +470,7 @@ The *first audit of the code* is the [hostile reading of `d214d2e`](../open-bugs
 - [N609](N609-copied-times-accepted-a-part.md): A writer's own `copystat` let an empty draft replace the good scene.
 - [N690, N691](N690-N691-a-long-queue-was-never-answered.md): A long queue at one file was never answered, and took gigabytes.
 - [N607](N607-a-lost-holder-reads-new-attributes.md): A lost lock's holder reads the next holder's extended attributes.
-- [N626, N683](N626-N683-a-loan-spoils-nice.md): `nice(5)` after small writes leaves a job at -5.
+- [N626, N683, J31](N626-N683-J31-a-loan-spoils-nice.md): `nice(5)` after small writes left a job at -5.
 - [N627, N628, N678, N679, N685](N627-N628-N678-N679-N685-a-read-ahead-outlives-close.md): A read ahead keeps a closed file in use.
 - [N631](N631-a-snapshots-directory-goes-stale.md): A directory of a snapshot gives `ESTALE` after a large listing.
 - [N660](N660-a-restart-beside-open-files.md): A restart beside 10,000 open files stalls the machine.
