@@ -92,3 +92,28 @@ One of the two threads must be able to run at once, or each call waits twice in 
 But while any core is idle, Linux wakes the writer there, and each call then wakes two halted cores. So the reader stays awake as an ordinary thread until a write is late, and goes back to that once the writer has left it three times in a row.
 
 The ways are behind letters in the commit "Try ways of answering small writes that leave the writer's scheduling alone".
+
+### Each part by itself
+A quiet virtual machine of 32 cores with Linux 7.3. A user saves 10 MB in calls of 4 KiB through `O_RDWR`. It shares two cores with its node and the load, and each of them has a session of its own, as on the studio's machines. The ways took turns seven times.
+Each cell has the medians of three such runs, and then the slowest save of all, in ms. A *pair* is two processes that pass a message, and work for 100 µs on it.
+
+| | Idle | Two threads compute | One, and three pairs | Four pairs | Four compute, on six cores |
+|---|---|---|---|---|---|
+| The reader stays awake, and nothing is lent | 165, 165, 136; 251 | 376, 346, 308; 491 | 651, 555, 514; 1,153 | 507, 528, 518; 818 | 120, 153, 136; 175 |
+| And the writer is lent nice -10 | 171, 180, 144; 234 | 241, 255, 294; 505 | 413, 557, 532; 651 | 475, 498, 513; 674 | 135, 140, 130; 194 |
+| **And real time, as in 40c8c4e3** | **96, 98, 104**; 240 | 209, 200, 156; 427 | 285, 307, 290; 618 | 308, 330, 288; 845 | **92, 95, 85**; 119 |
+| No loan. The reader sleeps and follows | 362, 365, 347; 448 | 270, 270, 230; 439 | 414, 442, 401; 714 | 442, 558, 429; 658 | 329, 361, 326; 398 |
+| The same, at nice -15 with a short slice | 295, 310, 338; 395 | 234, 284, 258; 402 | 338, 379, 314; 546 | 320, 382, 355; 527 | 321, 297, 306; 377 |
+| It sleeps, in real time, and does not follow | 283, 275, 260; 322 | 196, 295, 244; 346 | 227, 339, 322; 559 | 224, 246, 320; 528 | 266, 257, 257; 310 |
+| It sleeps, in real time, and follows | 318, 338, 324; 399 | 160, 152, 144; 295 | 170, 201, 202; 331 | 215, 224, 174; 426 | 340, 342, 305; 373 |
+| **That on full cores, and awake on idle ones** (kept) | 161, 150, 189; 228 | **137, 141, 140**; 304 | **194, 182, 201**; 408 | **206, 194, 211**; 366 | 134, 140, 146; 196 |
+
+So a save on full cores takes about a third less time than with the loan, and one beside an idle core about two thirds more.
+
+| Also tried, on a busy host | Result |
+|---|---|
+| The reader sleeps for the baton, and leaves no note | No difference that we could tell. |
+| It watches without yielding | The same as with yielding, on idle cores and on full ones. |
+| On idle cores it follows, at `SCHED_IDLE` throughout | 57 ms for 8 MB, against 82 awake and 46 with the loan. Any other thread could starve it while it has the baton, so it would need a watch, and a third state. Not kept. |
+
+**Not built: a loan that no program can see.** A real-time thread that waits for a priority-inheriting futex raises whichever thread the futex names, and no policy or niceness changes. That would win back the idle case, but a user's code would again run in real time.
