@@ -2,7 +2,7 @@
 //!
 //! This may be run several times, so it grants nothing. `ask` then grants the tokens.
 
-use larkfs_base::{Ino, KIB, NodeId};
+use larkfs_base::{Ino, KIB, LeaseId};
 use larkfs_host::Work;
 use larkfs_meta::{Data, Entry, Extent, Fact, Found, InodeView, Kind, Name, Refusal, Token, Writers};
 use larkfs_shard::State;
@@ -13,6 +13,8 @@ use crate::Manager;
 pub(crate) const EXTENTS_ASKED_MAX: usize = 256;
 /// In a view that only comes along with a listing.
 const EXTENTS_LISTED_MAX: usize = 16;
+/// In a view that its asker cannot keep, and has not asked for in order to read. A reader that has failed looks at the first.
+const EXTENTS_OF_BUSY_FILE_MAX: usize = 1;
 const PAGE_ENTRIES_MAX: usize = 1024;
 /// Answers share a connection with Raft, so a page stops at about this size.
 const PAGE_BYTES_MAX: usize = 256 * KIB;
@@ -27,7 +29,9 @@ const ATTR_BYTES: usize = 100;
 pub(crate) struct Facts<'a> {
     manager: &'a Manager,
     applied: State<'a>,
-    asker: NodeId,
+    asker: LeaseId,
+    /// Whether the asker has a use for a file's extents even if that file is busy.
+    pub are_extents_needed: bool,
     pub found: Told,
 }
 
@@ -39,18 +43,20 @@ pub(crate) struct Told {
 }
 
 impl<'a> Facts<'a> {
-    pub fn new(manager: &'a Manager, applied: State<'a>, asker: NodeId) -> Facts<'a> {
-        Facts { manager, applied, asker, found: Told::default() }
+    pub fn new(manager: &'a Manager, applied: State<'a>, asker: LeaseId) -> Facts<'a> {
+        Facts { manager, applied, asker, are_extents_needed: false, found: Told::default() }
     }
 
     /// Returns roughly how many bytes it added.
     pub fn inode(&mut self, ino: Ino, from: u64, extents_max: usize) -> Result<usize, Refusal> {
+        let are_useless = !self.are_extents_needed && self.manager.is_busy_for(ino, self.asker);
+        let extents_max = if are_useless { extents_max.min(EXTENTS_OF_BUSY_FILE_MAX) } else { extents_max };
         let view = self.applied.view(ino, from, extents_max)?;
         self.manager.host().charge(Work::RecordsRead(view.xattrs.len()));
         if !self.manager.is_roll_called_for(self.applied, ino) {
             self.manager.write_tokens.presume(ino, self.applied.marks(ino).collect());
         }
-        if view.attr.kind == Kind::File && self.manager.is_first_read_due(self.applied, ino, self.asker) {
+        if view.attr.kind == Kind::File && self.manager.is_first_read_due(self.applied, ino, self.asker.node) {
             self.found.unread.push(ino);
         }
         let bytes = view_bytes(&view);

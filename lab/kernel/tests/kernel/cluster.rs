@@ -6,13 +6,14 @@ use std::time::Duration;
 use larkfs_base::MIB;
 use larkfs_host::Host;
 use larkfs_kernel::{File, Linux, Program};
-use larkfs_node::{Config, Entry, Node, Settings, Verdict};
+use larkfs_node::{Config, Entry, Node, Role, Settings, Verdict};
 use larkfs_vfs::{AccessMode, AttrChange, OpenFlags};
 use larkfs_world::{Computer, World};
 
 /// Long enough for the council to end the lease of a node that it cannot hear.
 pub const LEASE_ENDS: Duration = Duration::from_secs(6);
 pub const ARTIST: u32 = 1000;
+pub const STORES: usize = 5;
 
 pub struct Workstation {
     pub computer: Computer,
@@ -31,7 +32,8 @@ pub fn cluster_with(kernel: larkfs_kernel::Settings) -> (World, [Workstation; 5]
 
 pub fn config(index: usize, founder: &Computer) -> Config {
     let entry = if index == 0 { Entry::New } else { Entry::Join(vec![founder.address()]) };
-    Config::new(Settings::new(entry, format!("ws{index}"), 1 << 30), 16 * MIB)
+    let role = if index < STORES { Role::Store } else { Role::Cache };
+    Config::new(Settings { role, ..Settings::new(entry, format!("ws{index}"), 1 << 30) }, 16 * MIB)
 }
 
 /// `host_of` says where each kernel's threads run.
@@ -39,9 +41,19 @@ pub fn cluster_on(
     kernel: larkfs_kernel::Settings,
     host_of: fn(&Computer) -> Host,
 ) -> (World, [Workstation; 5]) {
+    let (world, stations) = cluster_of(STORES, kernel, host_of);
+    (world, stations.try_into().ok().expect("it has that many"))
+}
+
+/// The first [`STORES`] keep the data.
+pub fn cluster_of(
+    count: usize,
+    kernel: larkfs_kernel::Settings,
+    host_of: fn(&Computer) -> Host,
+) -> (World, Vec<Workstation>) {
     let world = World::new(kernel.seed);
-    let computers = world.add_computers(5);
-    let stations = std::array::from_fn(|index| {
+    let computers = world.add_computers(count);
+    let stations = Vec::from_iter((0..count).map(|index| {
         let config = config(index, &computers[0]);
         let (computer, rpc) = (computers[index].clone(), computers[index].rpc());
         let kernel = larkfs_kernel::Settings { seed: world.random().u64(..), ..kernel };
@@ -49,7 +61,7 @@ pub fn cluster_on(
         let (node, linux) =
             computer.run(async move { (linux.start_node(&rpc, config).await.unwrap(), linux) });
         Workstation { computer, linux, node }
-    });
+    }));
     let (node, host) = (stations[0].node.clone(), computers[0].host());
     computers[0].run(async move {
         while node.status().await.health != Verdict::Ok {

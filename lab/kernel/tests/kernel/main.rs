@@ -4,6 +4,7 @@ mod adoptions;
 mod appends;
 mod caching;
 mod cluster;
+mod crowded_logs;
 mod ends;
 mod failed_mappers;
 mod guesses;
