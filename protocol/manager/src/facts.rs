@@ -56,7 +56,8 @@ impl<'a> Facts<'a> {
         if !self.manager.is_roll_called_for(self.applied, ino) {
             self.manager.write_tokens.presume(ino, self.applied.marks(ino).collect());
         }
-        if view.attr.kind == Kind::File && self.manager.is_first_read_due(self.applied, ino, self.asker.node) {
+        if view.attr.kind == Kind::File && self.manager.is_first_read_due(self.applied, ino, self.asker.node)
+        {
             self.found.unread.push(ino);
         }
         let bytes = view_bytes(&view);

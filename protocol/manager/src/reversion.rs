@@ -106,7 +106,7 @@ impl Manager {
             }
         };
         // Also after a refusal, since the last manager may have taken a step and not got this far.
-        self.recall_contents_in_turn(ino, NOBODY, true, &mut turn).await;
+        self.await_in_turn(self.announce_truncation(ino, NOBODY), &mut turn).await;
         drop(turn);
         if outcome.is_err() {
             return Ok(outcome);

@@ -342,6 +342,9 @@ impl Draft<'_> {
     pub(crate) fn store_attr_without_recall(&mut self, attr: &mut Attr) {
         attr.ctime = next_change_time(attr.ctime, self.now);
         attr.version += 1;
+        if attr.kind == Kind::File && self.state().attr(attr.ino).is_ok_and(|old| old.size != attr.size) {
+            self.effects.resized.push((attr.ino, attr.version));
+        }
         self.restamp(&mut attr.stamps.attributes);
         self.put(keys::inode(attr.ino), attr);
     }

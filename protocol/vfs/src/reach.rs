@@ -91,7 +91,7 @@ impl Vfs {
         attr
     }
 
-    /// Answers the file's fills without a token for a moment, and drops those pages again. Every save elsewhere is announced
+    /// Answers the file's fills without a token for a moment, and drops those pages again. The next save elsewhere is announced
     /// here, and waits for that. A page that could be stored to is never lent, since its stores would be fenced.
     pub(crate) fn lend_pages(&self, pages: &Rc<FilePages>) {
         let may_lend = !pages.writing.stores.has_mapper()

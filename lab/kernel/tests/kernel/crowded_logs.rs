@@ -23,7 +23,7 @@ enum Habit {
     Syncs,
     OSync,
     RwfAppend,
-    /// With `O_RDWR`, so through the kernel's pages.
+    /// With `O_RDWR`, to which `fcntl` adds `O_APPEND`, so through the kernel's pages.
     Cached,
 }
 
@@ -56,7 +56,11 @@ fn line(machine: usize, number: usize) -> String {
 
 async fn add_line(program: &Program, kept: &mut Option<File>, habit: Habit, line: String) {
     let access = if habit == Habit::Cached { AccessMode::ReadWrite } else { AccessMode::WriteOnly };
-    let how = OpenFlags { append: habit != Habit::RwfAppend, sync: habit == Habit::OSync, ..flags(access) };
+    let how = OpenFlags {
+        append: !matches!(habit, Habit::RwfAppend | Habit::Cached),
+        sync: habit == Habit::OSync,
+        ..flags(access)
+    };
     let file = match kept.take() {
         Some(file) => file,
         None => program.create("log", how).await.unwrap(),
@@ -118,7 +122,10 @@ fn appends(machines: usize, lines: usize, habit: Habit) -> Cost {
     let (kilobytes, per_second) = (bytes / 1000.0, calls / took.as_secs_f64());
     let cost = Cost { requests, recalls, entries, kilobytes, per_second, longest: longest.get() };
     println!("{habit:?} among {machines}: {cost:.1?}");
-    assert_eq!(lines_in(&stations[0]), BTreeMap::from_iter((0..machines).map(|it| (it, Vec::from_iter(0..lines)))));
+    assert_eq!(
+        lines_in(&stations[0]),
+        BTreeMap::from_iter((0..machines).map(|it| (it, Vec::from_iter(0..lines))))
+    );
     cost
 }
 
