@@ -1,20 +1,20 @@
 //! N690. Many machines append to one log. What a call costs is counted, so no real clock is needed.
 
-use std::cell::Cell;
+use std::cell::{Cell, RefCell};
 use std::collections::BTreeMap;
 use std::rc::Rc;
 use std::time::Duration;
 
 use larkfs_kernel::{File, Program};
-use larkfs_vfs::{AccessMode, OpenFlags};
-use larkfs_world::{Computer, Weather, World};
+use larkfs_vfs::{AccessMode, AttrChange, OpenFlags, Result};
+use larkfs_world::{Computer, Outcome, Weather, World};
 
-use crate::cluster::{STORES, Workstation, cluster_of, flags};
+use crate::cluster::{LEASE_ENDS, STORES, Workstation, cluster, cluster_of, flags, with_each_seed};
 
-const CALL_TIME_MAX: Duration = Duration::from_secs(5);
 const LINE_BYTES: usize = 16;
+const CALL_TIME_MAX: Duration = Duration::from_secs(5);
 
-/// How a machine adds a line.
+/// How a machine adds a line, and has it saved.
 #[derive(Debug, Clone, Copy, PartialEq)]
 enum Habit {
     /// As a shell's `>>` does.
@@ -27,116 +27,247 @@ enum Habit {
     Cached,
 }
 
-/// Of one append.
-#[derive(Debug)]
-struct Cost {
-    requests: f64,
-    recalls: f64,
-    entries: f64,
-    kilobytes: f64,
-    per_second: f64,
-    longest: Duration,
+impl Habit {
+    const ALL: [Habit; 5] = [Habit::Reopens, Habit::Syncs, Habit::OSync, Habit::RwfAppend, Habit::Cached];
+
+    async fn add(self, program: &Program, kept: &mut Option<File>, line: String) -> Result<()> {
+        let access = if self == Habit::Cached { AccessMode::ReadWrite } else { AccessMode::WriteOnly };
+        let append = !matches!(self, Habit::RwfAppend | Habit::Cached);
+        let file = match kept.take() {
+            Some(file) => file,
+            None => {
+                program
+                    .create("log", OpenFlags { append, sync: self == Habit::OSync, ..flags(access) })
+                    .await?
+            }
+        };
+        match self {
+            Habit::RwfAppend => file.append_once(line).await?,
+            _ => file.append(line).await?,
+        }
+        match self {
+            Habit::Reopens | Habit::RwfAppend | Habit::Cached => return file.close().await,
+            Habit::Syncs => file.fsync().await?,
+            Habit::OSync => {}
+        }
+        *kept = Some(file);
+        Ok(())
+    }
 }
 
-fn crowd(machines: usize) -> (World, Vec<Workstation>) {
-    let kernel = larkfs_kernel::Settings { is_recent: true, ..Default::default() };
-    let (world, stations) = cluster_of(STORES + machines, kernel, Computer::host);
-    stations[0].save("log", "");
-    for it in &stations {
-        it.run(async |it| it.stat("log").await.unwrap());
-        it.computer.set_disk_latency(Duration::from_millis(1));
+struct Call {
+    machine: usize,
+    number: usize,
+    began: Duration,
+    took: Duration,
+    is_saved: bool,
+}
+
+/// The stores make no calls.
+struct Crowd {
+    world: World,
+    stations: Vec<Workstation>,
+    calls: Rc<RefCell<Vec<Call>>>,
+    is_over: Rc<Cell<bool>>,
+}
+
+impl Crowd {
+    /// With a round trip of 2 ms.
+    fn new(machines: usize, seed: u64) -> Crowd {
+        let kernel = larkfs_kernel::Settings { seed, is_recent: seed % 2 == 1, ..Default::default() };
+        let (world, stations) = cluster_of(STORES + machines, kernel, Computer::host);
+        stations[0].save("log", "");
+        for it in &stations {
+            it.run(async |it| it.stat("log").await.unwrap());
+            it.computer.set_disk_latency(Duration::from_millis(1));
+        }
+        world.set_weather(Weather { latency: Duration::from_millis(1), ..Weather::default() });
+        Crowd { world, stations, calls: Rc::default(), is_over: Rc::default() }
     }
-    world.set_weather(Weather { latency: Duration::from_millis(1), ..Weather::default() });
-    (world, stations)
+
+    fn begin(&self, machine: usize, habit: Habit, lines: usize) -> Outcome<()> {
+        let (station, calls, is_over) = (&self.stations[machine], self.calls.clone(), self.is_over.clone());
+        let (program, now) = (station.linux.program(0), self.world.stopwatch());
+        station.computer.spawn(async move {
+            let mut kept = None;
+            for number in (0..lines).take_while(|_| !is_over.get()) {
+                let began = now();
+                let is_saved = habit.add(&program, &mut kept, line(machine, number)).await.is_ok();
+                let call = Call { machine, number, began, took: now() - began, is_saved };
+                calls.borrow_mut().push(call);
+            }
+        })
+    }
+
+    fn finish<'a>(&self, jobs: impl IntoIterator<Item = &'a Outcome<()>> + Clone) {
+        let are_done = || jobs.clone().into_iter().all(Outcome::is_ready);
+        assert!(self.world.run_until(Duration::from_secs(120), are_done), "the crowd stands still");
+    }
+
+    /// The log has nothing but whole lines, each machine's once and in order, with all that were begun `since` then and saved.
+    fn check_log(&self, reader: &Workstation, since: Duration) {
+        let log = reader.on(&reader.open("log"), async |it| it.read(0, 1 << 24).await.unwrap());
+        let mut numbers = BTreeMap::<usize, Vec<usize>>::new();
+        for bytes in log.chunks(LINE_BYTES) {
+            let text = std::str::from_utf8(bytes).unwrap();
+            let [machine, number] = [&text[..7], &text[8..15]].map(|it| it.trim().parse().expect(text));
+            assert_eq!(text, line(machine, number));
+            numbers.entry(machine).or_default().push(number);
+        }
+        assert!(numbers.values().all(|it| it.is_sorted_by(|one, next| one < next)), "{numbers:?}");
+        for call in self.calls.borrow().iter().filter(|it| it.is_saved && it.began >= since) {
+            let is_there = numbers.get(&call.machine).is_some_and(|it| it.contains(&call.number));
+            assert!(is_there, "the log lacks {:?}", line(call.machine, call.number));
+        }
+    }
 }
 
 fn line(machine: usize, number: usize) -> String {
     format!("{machine:7} {number:7}\n")
 }
 
-async fn add_line(program: &Program, kept: &mut Option<File>, habit: Habit, line: String) {
-    let access = if habit == Habit::Cached { AccessMode::ReadWrite } else { AccessMode::WriteOnly };
-    let how = OpenFlags {
-        append: !matches!(habit, Habit::RwfAppend | Habit::Cached),
-        sync: habit == Habit::OSync,
-        ..flags(access)
-    };
-    let file = match kept.take() {
-        Some(file) => file,
-        None => program.create("log", how).await.unwrap(),
-    };
-    match habit {
-        Habit::RwfAppend => file.append_once(line).await.unwrap(),
-        _ => file.append(line).await.unwrap(),
-    }
-    match habit {
-        Habit::Reopens | Habit::RwfAppend | Habit::Cached => return file.close().await.unwrap(),
-        Habit::Syncs => file.fsync().await.unwrap(),
-        Habit::OSync => {}
-    }
-    *kept = Some(file);
+fn total(stations: &[Workstation], meters: &[&str]) -> u64 {
+    let count =
+        |it: &Workstation| meters.iter().map(|meter| it.computer.host().meters().count(meter)).sum::<u64>();
+    stations.iter().map(count).sum()
 }
 
-/// The numbers of each machine's lines, in their order in the log.
-fn lines_in(reader: &Workstation) -> BTreeMap<usize, Vec<usize>> {
-    let log = reader.on(&reader.open("log"), async |it| it.read(0, 1 << 24).await.unwrap());
-    let mut numbers = BTreeMap::<usize, Vec<usize>>::new();
-    for bytes in log.chunks(LINE_BYTES) {
-        let text = std::str::from_utf8(bytes).unwrap();
-        let [machine, number] = [&text[..7], &text[8..15]].map(|it| it.trim().parse().expect(text));
-        assert_eq!(text, line(machine, number));
-        numbers.entry(machine).or_default().push(number);
-    }
-    numbers
+/// Requests, recalls and entries of the log for each append, and appends a second.
+fn costs(machines: usize, habit: Habit) -> ([f64; 3], f64) {
+    const LINES: usize = 5;
+    let crowd = Crowd::new(machines, 1);
+    let meters = [&["manager_queries", "manager_changes"][..], &["manager_recalls"], &["manager_proposals"]];
+    let totals = || meters.map(|it| total(&crowd.stations, it));
+    let (before, began) = (totals(), crowd.world.now());
+    crowd.finish(&Vec::from_iter((STORES..STORES + machines).map(|it| crowd.begin(it, habit, LINES))));
+    let (after, calls) = (totals(), (machines * LINES) as f64);
+    let costs = [0, 1, 2].map(|it| (after[it] - before[it]) as f64 / calls);
+    let rate = calls / (crowd.world.now() - began).as_secs_f64();
+    println!("{habit:?} among {machines}: {costs:.1?} for each append, {rate:.0} a second");
+    assert!(crowd.calls.borrow().iter().all(|it| it.is_saved && it.took < CALL_TIME_MAX));
+    crowd.check_log(&crowd.stations[0], began);
+    (costs, rate)
 }
 
-fn appends(machines: usize, lines: usize, habit: Habit) -> Cost {
-    let (world, stations) = crowd(machines);
-    let totals = || {
-        let total = |meter: &str| {
-            let count = |it: &Workstation| it.computer.host().meters().read().counters.get(meter).copied();
-            stations.iter().filter_map(count).sum::<u64>()
-        };
-        let (requests, bytes) = (
-            total("manager_queries") + total("manager_changes"),
-            stations.iter().map(|it| it.computer.sent_bytes()).sum(),
-        );
-        [requests, total("manager_recalls"), total("manager_proposals"), bytes]
-    };
-    let (before, began, longest) = (totals(), world.now(), Rc::new(Cell::new(Duration::ZERO)));
-    let jobs = Vec::from_iter(stations[STORES..].iter().enumerate().map(|(machine, it)| {
-        let (program, host, longest) = (it.linux.program(0), it.computer.host(), longest.clone());
-        it.computer.spawn(async move {
-            let mut kept = None;
-            for number in 0..lines {
-                let began = host.now();
-                add_line(&program, &mut kept, habit, line(machine, number)).await;
-                longest.update(|it| it.max(host.now() - began));
-            }
-            kept
-        })
-    }));
-    assert!(world.run_until(Duration::from_secs(300), || jobs.iter().all(|it| it.is_ready())));
-    let (after, calls, took) = (totals(), (machines * lines) as f64, world.now() - began);
-    let [requests, recalls, entries, bytes] = [0, 1, 2, 3].map(|it| (after[it] - before[it]) as f64 / calls);
-    let (kilobytes, per_second) = (bytes / 1000.0, calls / took.as_secs_f64());
-    let cost = Cost { requests, recalls, entries, kilobytes, per_second, longest: longest.get() };
-    println!("{habit:?} among {machines}: {cost:.1?}");
-    assert_eq!(
-        lines_in(&stations[0]),
-        BTreeMap::from_iter((0..machines).map(|it| (it, Vec::from_iter(0..lines))))
-    );
-    cost
+fn assert_cost_is_level(habit: Habit) {
+    let ((among_few, _), (among_many, rate)) = (costs(20, habit), costs(200, habit));
+    assert!(among_few.iter().zip(among_many).all(|(few, many)| many < 2.0 * few), "the cost has doubled");
+    assert!(rate >= 500.0, "the appends are not served in batches");
+}
+
+#[test]
+fn an_append_between_open_and_close_costs_no_more_in_a_crowd() {
+    assert_cost_is_level(Habit::Reopens);
+}
+
+#[test]
+fn nor_does_one_with_fsync() {
+    assert_cost_is_level(Habit::Syncs);
+}
+
+#[test]
+fn nor_does_one_with_o_sync() {
+    assert_cost_is_level(Habit::OSync);
 }
 
 #[test]
 fn measure() {
-    let var = |name| std::env::var(name).unwrap();
-    for habit in [Habit::Reopens, Habit::Syncs, Habit::OSync, Habit::RwfAppend, Habit::Cached] {
-        if var("HABITS").contains(&format!("{habit:?}")) {
-            for machines in var("MACHINES").split(',') {
-                appends(machines.parse().unwrap(), var("LINES").parse().unwrap(), habit);
-            }
-        }
+    let var = |name| std::env::var(name).unwrap_or_default();
+    for habit in Habit::ALL.into_iter().filter(|it| var("HABITS").contains(&format!("{it:?}"))) {
+        var("MACHINES").split(',').for_each(|it| _ = costs(it.parse().unwrap(), habit));
+    }
+}
+
+#[test]
+fn a_look_at_a_busy_log_brings_no_map_of_it() {
+    const LOOKS: u64 = 100;
+    let crowd = Crowd::new(2, 1);
+    crowd.finish([&crowd.begin(STORES, Habit::Syncs, 300)]);
+    let sent = || crowd.stations.iter().map(|it| it.computer.sent_bytes()).sum::<u64>();
+    let before = sent();
+    (0..LOOKS).for_each(|_| _ = crowd.stations[STORES + 1].run(async |it| it.stat("log").await.unwrap()));
+    let bytes = (sent() - before) / LOOKS;
+    assert!(bytes < 2000, "each has taken {bytes} bytes");
+}
+
+/// Calls of every kind are under way when `fault` comes. It returns from when on the log must have their lines.
+fn assert_no_line_suffers(fault: impl Fn(&Crowd, usize) -> Duration) {
+    const MACHINES: usize = 12;
+    with_each_seed(|seed| {
+        let (crowd, machines) = (Crowd::new(MACHINES, seed), STORES..STORES + MACHINES);
+        let mut random = crowd.world.random();
+        // Those of the last two take the file for themselves, which breaks the batches up.
+        let habits = &Habit::ALL[..if seed % 4 < 2 { 3 } else { 5 }];
+        let jobs = machines.clone().map(|it| (it, crowd.begin(it, habits[it % habits.len()], 60)));
+        let jobs = Vec::from_iter(jobs);
+        crowd.world.run_for(Duration::from_micros(random.u64(100_000..300_000)));
+        let since = fault(&crowd, random.usize(machines));
+        crowd.world.run_for(Duration::from_millis(200));
+        crowd.is_over.set(true);
+        let is_alive = |machine: usize| crowd.stations[machine].computer.is_running();
+        crowd.finish(jobs.iter().filter(|it| is_alive(it.0)).map(|it| &it.1));
+        crowd.check_log(crowd.stations.iter().find(|it| it.computer.is_running()).unwrap(), since);
+    })
+}
+
+#[test]
+fn an_appender_dies_amid_a_batch() {
+    assert_no_line_suffers(|crowd, machine| {
+        crowd.stations[machine].computer.kill();
+        crowd.world.run_for(LEASE_ENDS);
+        Duration::ZERO
+    })
+}
+
+#[test]
+fn an_appender_is_cut_off_amid_a_batch() {
+    assert_no_line_suffers(|crowd, machine| {
+        crowd.world.isolate(&crowd.stations[machine].computer);
+        crowd.world.run_for(LEASE_ENDS);
+        crowd.world.heal();
+        Duration::ZERO
+    })
+}
+
+#[test]
+fn the_manager_dies_amid_a_batch() {
+    assert_no_line_suffers(|crowd, _| {
+        let changes = |it: &&Workstation| it.computer.host().meters().count("manager_changes");
+        crowd.stations.iter().max_by_key(changes).unwrap().computer.kill();
+        crowd.world.run_for(LEASE_ENDS);
+        assert!(crowd.calls.borrow().iter().all(|it| it.is_saved));
+        Duration::ZERO
+    })
+}
+
+#[test]
+fn the_log_is_emptied_amid_a_batch() {
+    assert_no_line_suffers(|crowd, machine| {
+        let empty = AttrChange { size: Some(0), ..AttrChange::default() };
+        crowd.stations[machine].run(async move |it| it.set_attr("log", empty).await.unwrap());
+        crowd.world.now()
+    })
+}
+
+#[test]
+fn a_save_that_leaves_the_size_is_no_news_to_those_who_have_it() {
+    let (_world, stations) = cluster();
+    stations[0].save("table", "old");
+    let _open = Vec::from_iter(stations[1..].iter().map(|it| it.open("table")));
+    stations[0].overwrite("table", "new");
+    let before = total(&stations, &["manager_recalls"]);
+    (0..10).for_each(|_| stations[0].overwrite("table", "new"));
+    assert_eq!(total(&stations, &["manager_recalls"]), before);
+}
+
+#[test]
+fn a_save_that_brings_an_earlier_size_back_is_news() {
+    const BYTES: usize = 10_000;
+    let (_world, [writer, mapper, ..]) = cluster();
+    writer.save("table", [1; BYTES]);
+    let mapped = mapper.open("table");
+    for fill in 2..5 {
+        writer.save("table", [fill; BYTES]);
+        assert_eq!(mapper.on(&mapped, async |it| it.load(BYTES as u64 - 1, 1).await), Ok(vec![fill]));
     }
 }

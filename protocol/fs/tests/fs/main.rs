@@ -20,6 +20,7 @@ mod locks;
 mod lost_writes;
 mod making_room;
 mod model;
+mod notices;
 mod onlookers;
 mod other_bytes;
 mod other_writers;

@@ -26,13 +26,13 @@ fn a_holder_that_is_behind_with_its_notices_keeps_its_lease() {
 
     reader.kernel.growing_time.set(Some(NOTICE_TIME));
     writer.run(async move |fs| {
-        let overwrite = async |handle| {
+        let append = async |handle| {
             for _ in 0..ROUNDS {
-                fs.put(handle, Place::At(0), "new".into()).await.unwrap();
+                fs.put(handle, Place::End, "new".into()).await.unwrap();
                 fs.fsync(handle).await.unwrap();
             }
         };
-        join_all(handles.into_iter().map(overwrite)).await;
+        join_all(handles.into_iter().map(append)).await;
     });
     let (took, work) = (writer.computer.host().now() - began, NOTICE_TIME * FILES * ROUNDS);
     assert_eq!(lease(), first_lease);
