@@ -150,6 +150,7 @@ Its code has been deleted. These entries still say much about Linux.
 - [expiring-waits.md](expiring-waits.md): Each wait of the new mount that can run out, and what follows if it does.
 - [resizers-that-outlast-a-node.md](resizers-that-outlast-a-node.md): A stalled thread cleared a page after a restart. What a node waits for is now noted for its next process.
 - [inode-lock.md](inode-lock.md): Who waits for a file's inode lock, and four rules that end the circles which timers used to break.
+- [crowded-logs.md](crowded-logs.md): Hundreds of machines on one log share their commits and their notices.
 - [sigbus.md](sigbus.md): No program learns of a size before its kernel has it, and a truncation gives way to calls that are under way.
 - [resizing-in-turn.md](resizing-in-turn.md): Truncations stand in line, so that none overtakes another machine's call.
 - [ends-in-the-model.md](ends-in-the-model.md): Why the model of Linux had missed the wrong answers near a file's end, and how it was made to find them.

@@ -1943,6 +1943,12 @@ Other changes refuse more, with a clear error: `touch -d` no longer accepts a ma
 |---|---|---|
 | `a_writer_keeps_no_priority_that_a_frozen_node_has_lent_it`, and the unit tests in `mount/streams.rs` | They demanded the loan that [N626](bugs/N626-N683-J31-a-loan-spoils-nice.md) has removed. `an_escort_raises_a_thread_of_the_node_and_never_the_writer` demands that the writer has no loan after any call, that the node's thread does become real-time, and that `close` ends that. | To be checked. |
 
+## Notices in rounds (N690)
+| Test | Change | Verdict |
+|---|---|---|
+| `a_holder_that_is_behind_with_its_notices_keeps_its_lease` | It appends where it overwrote, since an overwrite no longer earns a notice. Its limits are the same. | To be checked. |
+| `calls_cost_more_in_a_crowd.py append`, which was open | It passed 6 runs of 6, but with 4.9 to 5.5 recalls against a limit of about 6, and that count depends on the host's speed. `openers_hear_of_every_append.py` forces the case instead, and `crowded_logs.rs` compares crowds of 20 and 200. | To be checked. |
+
 ## An eviction by the host
 | Test | Change | Verdict |
 |---|---|---|

@@ -1,4 +1,4 @@
-"""N690 with `append`, and N692 with `lock`: a call on a shared file costs something for each machine that waits.
+"""N692: a turn at a lock costs something for each machine that waits.
 
 It shows if a call takes over twice the recalls or entries of the log among twelve machines that it takes among three.
 With `control` each machine has a file of its own.
@@ -6,12 +6,11 @@ With `control` each machine has a file of its own.
 
 import fcntl
 import os
-import sys
 import time
 from pathlib import Path
 
 from common import say
-from load import Crowd, append_line, counted, judge, require, shared_directory
+from load import Crowd, counted, judge, require, shared_directory
 from mounts import IS_CONTROL
 
 FEW, MANY = 3, 12
@@ -29,7 +28,7 @@ def costs(cluster, machines):
     for path in paths:
         Path(path).write_bytes(b"%12d" % 0)
     counts = counted(cluster, "manager_proposals", "manager_recalls")
-    crowd = Crowd(count_under_lock if "lock" in sys.argv else append_line, paths)
+    crowd = Crowd(count_under_lock, paths)
     time.sleep(3)
     calls, _ = crowd.end(5)
     require(calls, f"no call has ended among {machines} machines")

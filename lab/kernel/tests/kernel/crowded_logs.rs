@@ -171,14 +171,6 @@ fn nor_does_one_with_o_sync() {
 }
 
 #[test]
-fn measure() {
-    let var = |name| std::env::var(name).unwrap_or_default();
-    for habit in Habit::ALL.into_iter().filter(|it| var("HABITS").contains(&format!("{it:?}"))) {
-        var("MACHINES").split(',').for_each(|it| _ = costs(it.parse().unwrap(), habit));
-    }
-}
-
-#[test]
 fn a_look_at_a_busy_log_brings_no_map_of_it() {
     const LOOKS: u64 = 100;
     let crowd = Crowd::new(2, 1);
