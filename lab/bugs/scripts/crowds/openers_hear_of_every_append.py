@@ -1,7 +1,7 @@
 """N690: each append to a shared log costs a notice for every machine that has it open.
 
-One of those machines stands still while seven others append. It shows if that one then has a notice to answer for most of
-them. It needs two at most, and a roll call counts as one too.
+One of those machines stands still while seven others append. It shows if that one then has a notice to answer for
+most of them. It needs two at most, and a roll call counts as one too.
 """
 
 import os
@@ -21,7 +21,7 @@ def case(cluster):
     idle = max(set(range(1, MACHINES)) - keepers)
     jobs = {it: job_of(1000, f"log = os.open({paths[it]!r}, os.O_WRONLY | os.O_APPEND)") for it in range(1, MACHINES)}
     appenders, append = [job for index, job in jobs.items() if index != idle], f"os.write(log, {LINE!r}), os.fsync(log)"
-    # Its mark keeps the file busy, so that the idle machine is given no token which an append would have to recall first.
+    # Its mark keeps the file busy, so the idle machine gets no token that an append would have to recall first.
     require(not isinstance(appenders[0](append), str), "the first append has failed")
     before = cluster.meters(idle).get("client_recalls_total", 0)
 
