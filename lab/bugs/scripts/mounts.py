@@ -45,13 +45,14 @@ def open_to_users(cluster):
 
 
 class Mixed(Cluster):
-    """`kinds` has a letter for each node: `n` for this program, `d` for `RELEASED_LARKFS` on its default mount."""
+    """`kinds` has a letter for each node: `n` for this program, `l` for `LAST_LARKFS`, and `d` for `RELEASED_LARKFS`
+    on its default mount."""
 
     kinds = ""
 
     def up(self, founder=0):
         """An earlier release cannot join a cluster that a later one has founded."""
-        super().up(max(founder, self.kinds.find("d")))
+        super().up(max(founder, self.kinds.find("d"), self.kinds.find("l")))
 
     def start(self, index, is_first=False, **more):
         own = self.binary
@@ -59,6 +60,8 @@ class Mixed(Cluster):
             self.binary = os.environ["RELEASED_LARKFS"]
             # That mount ends with its node.
             run("umount", "-l", "-c", self.mounts[index])
+        elif self.kinds[index] == "l":
+            self.binary = os.environ["LAST_LARKFS"]
         super().start(index, is_first, **more)
         self.binary = own
 

@@ -39,6 +39,8 @@ pub enum Note {
     NoAuthor { ino: Ino },
     /// The thread for which this owner holds a [region's lock](larkfs_meta::Lock::on_region).
     Joiner { ino: Ino, owner: LockOwner, thread: u32 },
+    /// The file has an [open save](crate::files::OpenSave), which began at this version.
+    Saving { ino: Ino, since: u64 },
 }
 
 /// The notes about one thing. They are erased when this is dropped.

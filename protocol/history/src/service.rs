@@ -6,13 +6,13 @@ use std::rc::Rc;
 use std::time::Duration;
 
 use futures::channel::oneshot;
-use futures::future::try_join_all;
-use larkfs_base::{Backoff, Bytes, ClusterId, Epoch, Ino, MIB, Segment, ShardId, lease_times};
+use futures::future::{join_all, try_join_all};
+use larkfs_base::{Backoff, Bytes, ClusterId, Epoch, Ino, Level, MIB, Segment, ShardId, lease_times};
 use larkfs_cache::{Cache, Location};
 use larkfs_host::Class;
 use larkfs_manager::{Exchange, Managers, Revert, Revive, Tally};
 use larkfs_map::{Catalog, Hold, Order, PetitionError, Quota, Readability, View};
-use larkfs_meta::{Data, Entry, Extent, Name, Redirect, Refusal, SegmentState, Verify};
+use larkfs_meta::{Data, Entry, Extent, Name, Redirect, Refusal, SegmentState, Verify, WhichOpen};
 use larkfs_shard::{Changed, Link, Page, Version};
 use rand::Rng;
 use serde::{Deserialize, Serialize};
@@ -25,6 +25,10 @@ const READ_BYTES_MAX: u64 = 2 * MIB as u64;
 const READ_RETRY_PAUSE_MIN: Duration = Duration::from_millis(2);
 const READ_RETRY_PAUSE_MAX: Duration = Duration::from_millis(500);
 const HOLD_RENEWAL_PAUSE: Duration = Duration::from_secs(5);
+const OPEN_ANSWER_TIME_MAX: Duration = Duration::from_secs(5);
+/// A node hears of the last `close` only after that has returned, and the restore has just had the file open itself.
+const CLOSING_TIME_MAX: Duration = Duration::from_secs(2);
+const CLOSING_PAUSE: Duration = Duration::from_millis(20);
 
 pub type Result<T, E = Error> = std::result::Result<T, E>;
 
@@ -46,7 +50,6 @@ pub enum Error {
     Council(String),
     #[error("the node has stopped, or is of another version than this command")]
     NodeGone,
-    /// No longer given.
     #[error("that must wait until every node has been upgraded")]
     NotUpgraded,
 }
@@ -180,6 +183,7 @@ impl Node {
                 Answer::Done
             }
             Request::Revert(it) => {
+                self.check_savers_can_be_told(it.ino).await?;
                 let revert = |complaint| Revert { stamp: view.map().version, complaint, ..it.clone() };
                 router.call(it.ino.shard(), revert).await??;
                 Answer::Done
@@ -199,7 +203,7 @@ impl Node {
                     false => self.ask(ino.shard(), snapshot, Question::HasLosses, false).await?,
                 }
             }
-            Request::Order(Order::Reserve(_)) if !view.map().allows(larkfs_base::Level(8)) => {
+            Request::Order(Order::Reserve(_)) if !view.map().allows(Level(8)) => {
                 return Err(Error::NotUpgraded);
             }
             Request::Order(mut order) => {
@@ -211,8 +215,8 @@ impl Node {
             Request::Ask(_, snapshot, Question::Extents(ino, after)) => {
                 Answer::Extents(self.extents(snapshot, ino, after, false).await?)
             }
-            // An older manager cannot tell, and to refuse would stop all restores during an upgrade.
-            Request::Ask(_, _, Question::IsBeingSaved(_)) if !view.map().allows(larkfs_base::Level(9)) => {
+            Request::Ask(_, _, Question::IsBeingSaved(ino)) if !view.map().allows(Level(9)) => {
+                self.check_savers_can_be_told(ino).await?;
                 Answer::Truth(false)
             }
             Request::Ask(shard, snapshot, question) => self.ask(shard, snapshot, question, false).await?,
@@ -233,6 +237,33 @@ impl Node {
                 Answer::Done
             }
         })
+    }
+
+    /// Below level 9, no node says whether it is amid a save, and one that is away would never learn of the restore. So each
+    /// must answer that it does not have the file open at all.
+    async fn check_savers_can_be_told(&self, ino: Ino) -> Result<()> {
+        let (map, host) = (self.view.map(), self.view.host());
+        if map.allows(Level(9)) {
+            return Ok(());
+        }
+        let (mut nodes, deadline) =
+            (Vec::from_iter(map.members.keys().copied()), host.now() + CLOSING_TIME_MAX);
+        if !nodes.iter().all(|&node| map.holds_lease(node)) {
+            return Err(Error::NotUpgraded);
+        }
+        loop {
+            let ask = async |node| {
+                let open = self.view.rpc().call(node, &WhichOpen(vec![ino]), OPEN_ANSWER_TIME_MAX).await;
+                (!open.is_ok_and(|it| it.is_empty())).then_some(node)
+            };
+            nodes = join_all(nodes.into_iter().map(ask)).await.into_iter().flatten().collect();
+            if nodes.is_empty() {
+                return Ok(());
+            } else if host.now() >= deadline {
+                return Err(Error::NotUpgraded);
+            }
+            host.sleep(CLOSING_PAUSE).await;
+        }
     }
 
     /// A directory comes back under a new number, to which its quota is passed on.

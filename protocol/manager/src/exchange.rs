@@ -2,7 +2,7 @@
 
 use std::rc::Rc;
 
-use larkfs_base::Ino;
+use larkfs_base::{Ino, Level};
 use larkfs_host::rpc::{Method, Request, Service};
 use larkfs_meta::{Caller, Done, Kind, Name, Redirect, Refusal, Submit};
 use larkfs_shard::{Obstacle, Step};
@@ -17,7 +17,7 @@ use crate::{Failure, Manager};
 #[derive(Debug, Clone, Serialize, Deserialize)]
 pub struct Exchange {
     pub dir: Ino,
-    /// Each with what has it now. If anything else has, this fails with [`Refusal::Changed`].
+    /// The restored file's and the displaced one's, each with what has it now. If anything else has, this fails with [`Refusal::Changed`].
     pub names: [(Name, Ino); 2],
     pub caller: Option<Caller>,
     pub complaint: bool,
@@ -28,11 +28,28 @@ impl Request for Exchange {
     type Reply = Result<Result<(), Refusal>, Redirect>;
 }
 
+/// A restore has taken this file's name, which a saver that is away must find out. Since level 9.
+#[derive(Debug, Clone, Serialize, Deserialize)]
+pub(crate) struct NoteDisplaced {
+    pub ino: Ino,
+    pub complaint: bool,
+}
+
+impl Request for NoteDisplaced {
+    const METHOD: Method = Method(Service::Manager, 57);
+    type Reply = Result<(), Redirect>;
+}
+
 impl Manager {
+    pub(crate) async fn note_displaced(self: Rc<Self>, request: NoteDisplaced) -> Result<(), Redirect> {
+        self.catch_up().await?;
+        self.record(|draft| draft.note_restored(request.ino)).await
+    }
+
     pub(crate) async fn exchange(self: Rc<Self>, request: Exchange) -> <Exchange as Request>::Reply {
         loop {
             match self.try_exchange(&request).await {
-                Ok(()) => return Ok(Ok(())),
+                Ok(()) => break,
                 Err(Failure::Obstacle(Obstacle::Refused(refusal))) => return Ok(Err(refusal)),
                 Err(Failure::Obstacle(Obstacle::Retry)) => {
                     self.host().sleep(self.host().jitter(RETRY_PAUSE)).await
@@ -40,6 +57,12 @@ impl Manager {
                 Err(Failure::Redirect(redirect)) => return Err(redirect),
             }
         }
+        // A saver that returns before this is on record is found when the restore asks again.
+        let [_, (_, ino)] = request.names;
+        if self.view.map().allows(Level(9)) {
+            self.router.call(ino.shard(), |complaint| NoteDisplaced { ino, complaint }).await?;
+        }
+        Ok(Ok(()))
     }
 
     async fn try_exchange(self: &Rc<Self>, request: &Exchange) -> Result<(), Failure> {

@@ -2,8 +2,11 @@
 //!
 //! A reversion and a save exclude each other. It does not begin while the file is being saved, and it has
 //! the file's turn from its first step to its last. So to every client it is one truncation, which leaves the old contents.
+//! A saver that is away cannot be asked. It finds the restore [on record](larkfs_shard::State::restored_at) when it returns.
 
-use std::rc::Rc;
+use std::cell::{Cell, RefCell};
+use std::collections::BTreeMap;
+use std::rc::{Rc, Weak};
 use std::time::Duration;
 
 use futures::future::join_all;
@@ -39,6 +42,26 @@ pub struct Revert {
 impl Request for Revert {
     const METHOD: Method = Method(Service::Manager, 46);
     type Reply = Result<Result<(), Refusal>, Redirect>;
+}
+
+/// The files that are being reverted, each with how many savers have returned meanwhile. Those may not have been asked.
+#[derive(Default)]
+pub(crate) struct Reverting(RefCell<BTreeMap<Ino, Weak<Cell<u64>>>>);
+
+impl Reverting {
+    /// The result says whether any has returned since this call.
+    fn watch(&self, ino: Ino) -> impl Fn() -> bool + use<> {
+        let mut files = self.0.borrow_mut();
+        files.retain(|_, it| it.strong_count() > 0);
+        let returns = files.get(&ino).and_then(Weak::upgrade).unwrap_or_default();
+        files.insert(ino, Rc::downgrade(&returns));
+        let before = returns.get();
+        move || returns.get() != before
+    }
+
+    pub fn note_saver(&self, ino: Ino) {
+        self.0.borrow().get(&ino).and_then(Weak::upgrade).inspect(|it| it.update(|count| count + 1));
+    }
 }
 
 impl Manager {
@@ -89,12 +112,13 @@ impl Manager {
     ) -> <Revert as Request>::Reply {
         let ino = reversion.ino;
         self.seal(reversion.snapshot).await?;
+        let has_saver_returned = self.reverting.watch(ino);
         if !self.tip(|state| state.has_begun(reversion)).await && self.is_being_saved(ino).await? {
             return Ok(Err(Refusal::HasWriters));
         }
         let mut turn = Some(self.take_from_all(ino, NOBODY, WriteMode::Write, true).await?);
         let outcome = loop {
-            match self.revert_some(reversion, stamp).await {
+            match self.revert_some(reversion, stamp, &has_saver_returned).await {
                 Ok(true) => break Ok(()),
                 Ok(false) => {}
                 Err(Failure::Obstacle(Obstacle::Refused(refusal))) => {
@@ -117,7 +141,12 @@ impl Manager {
     }
 
     /// Returns whether it is done.
-    async fn revert_some(&self, reversion: &Reversion, stamp: Option<u64>) -> Result<bool, Failure> {
+    async fn revert_some(
+        &self,
+        reversion: &Reversion,
+        stamp: Option<u64>,
+        has_saver_returned: impl Fn() -> bool,
+    ) -> Result<bool, Failure> {
         let &Reversion { snapshot, ino, .. } = reversion;
         let emptying = Change::SetAttr { ino, set: SetAttr { size: Some(0), ..SetAttr::default() } };
         let submit = Submit { lease: NOBODY, change: Some(emptying.clone()), ..Submit::default() };
@@ -133,7 +162,7 @@ impl Manager {
                 return Err(Obstacle::Retry.into());
             }
             if !draft.state().has_begun(reversion)
-                && !self.live_writers_in(draft.state(), ino, None).is_empty()
+                && (has_saver_returned() || !self.live_writers_in(draft.state(), ino, None).is_empty())
             {
                 return Err(Refusal::HasWriters.into());
             }

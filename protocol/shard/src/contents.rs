@@ -6,7 +6,7 @@ use std::ops::Range;
 use std::time::Duration;
 
 use larkfs_base::codec::Since;
-use larkfs_base::{Epoch, Ino, LeaseId, NodeId, Timestamp};
+use larkfs_base::{Epoch, Ino, LeaseId, Level, NodeId, Timestamp};
 use larkfs_meta::{Attr, Basis, Refusal, Token, WriteMode};
 use serde::{Deserialize, Serialize};
 
@@ -31,6 +31,8 @@ pub(crate) struct Contents {
     reverted_to: Option<(Epoch, u64)>,
     #[serde(with = "Since::<8>")]
     early_read: Option<EarlyRead>,
+    #[serde(with = "Since::<9>")]
+    restored_at: u64,
 }
 
 /// The last read that was let at a file while another node may have had unsaved writes to it.
@@ -90,6 +92,11 @@ impl State<'_> {
         self.contents(ino).reverted_to.and_then(|(from, offset)| (from == snapshot).then_some(offset))
     }
 
+    /// See [`Found::RestoredAt`](larkfs_meta::Found::RestoredAt).
+    pub fn restored_at(self, ino: Ino) -> u64 {
+        self.contents(ino).restored_at
+    }
+
     pub fn sweep_time(self, ino: Ino) -> Duration {
         self.contents(ino).sweep_time
     }
@@ -125,6 +132,19 @@ impl Draft<'_> {
     pub(crate) fn note_reverted_to(&mut self, ino: Ino, snapshot: Epoch, offset: u64) {
         let contents = Contents { reverted_to: Some((snapshot, offset)), ..self.state().contents(ino) };
         self.put(keys::contents(ino), &contents);
+    }
+
+    /// A restore has replaced the file's contents, or taken its name.
+    pub fn note_restored(&mut self, ino: Ino) {
+        if larkfs_base::planted("restores-leave-no-record") {
+            return;
+        }
+        if let (true, Ok(attr)) = (self.level >= Level(9), self.state().attr(ino)) {
+            self.put(
+                keys::contents(ino),
+                &Contents { restored_at: attr.version, ..self.state().contents(ino) },
+            );
+        }
     }
 
     /// An absent node is losing its place on the file's list, and may yet return with writes.

@@ -82,6 +82,7 @@ impl Draft<'_> {
         let made = if self.level >= Level(8) { Made::Restated } else { Made::Hole };
         self.note_new_contents(&attr, WriteMode::Write, vec![(0..u64::MAX, made)]);
         self.note_reverted_to(ino, snapshot, reached);
+        self.note_restored(ino);
         if !is_done && self.level >= Level(8) {
             self.put(keys::reversion(ino), reversion);
         } else if self.state().is_being_reverted(ino) {

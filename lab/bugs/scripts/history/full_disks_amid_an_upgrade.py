@@ -50,4 +50,4 @@ def case(cluster):
     return mode(cluster, mount, space.f_blocks * space.f_frsize / 100 / MIB)
 
 
-judge(case, "dnnnd", "--capacity", "128MiB")
+judge(case, "lnnnl", "--capacity", "128MiB")

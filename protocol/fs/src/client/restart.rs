@@ -89,6 +89,9 @@ impl Client {
                     let Some(file) = files.file(ino) else { continue };
                     file.locks.borrow_mut().of_mut(owner).into_iter().for_each(|it| it.user.thread = thread);
                 }
+                Note::Saving { ino, since } => {
+                    files.file(ino).iter().for_each(|it| it.save.begin(since, None))
+                }
                 Note::NoAuthor { ino } => _ = authors.entry(ino).or_default(),
             }
         }

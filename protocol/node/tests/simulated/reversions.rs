@@ -1,10 +1,10 @@
 //! A restore in place takes many steps, and a save or the death of its manager comes between two.
 
 use larkfs_base::{Epoch, Ino, MIB};
-use larkfs_fs::{Access, Error, Place};
+use larkfs_fs::{Access, Error, Handle, Place};
 use larkfs_history::History;
 use larkfs_map::Order;
-use larkfs_meta::Refusal;
+use larkfs_meta::{Name, Refusal};
 
 use crate::cleaning::on;
 use crate::history::take;
@@ -96,6 +96,39 @@ impl Scene {
         })
     }
 
+    fn saver(&self) -> usize {
+        (self.survivor + 1) % 6
+    }
+
+    fn save_half(&self) -> Handle {
+        let ino = self.ino;
+        on(&self.studio, self.saver(), async move |client| {
+            let file = client.open_emptied(ino).await.unwrap();
+            client.put(file, Place::At(0), "half".into()).await.unwrap();
+            client.fsync(file).await.unwrap();
+            file
+        })
+    }
+
+    fn save(&self, file: Handle, place: Place) -> Result<(), Error> {
+        on(&self.studio, self.saver(), async move |client| {
+            client.put(file, place, "rest".into()).await?;
+            client.fsync(file).await
+        })
+    }
+
+    fn restore(&self) -> larkfs_history::Result<()> {
+        let snapshot = self.snapshot;
+        self.ask(async move |history, ino| revert(history, snapshot, ino).await)
+    }
+
+    fn while_saver_is_away(&self, action: impl FnOnce()) {
+        self.studio.computers[self.saver()].pause();
+        self.studio.run_for(seconds(5.0));
+        action();
+        self.studio.computers[self.saver()].resume();
+    }
+
     fn publish(&self) -> Result<(), Error> {
         self.studio.save(self.survivor, "published", 10);
         on(&self.studio, self.survivor, async |client| {
@@ -150,4 +183,73 @@ fn it_does_not_begin_amid_a_save() {
     assert_eq!(restore(), Err(Refusal::HasWriters.into()));
     on(&scene.studio, survivor, async move |client| client.release(file));
     assert_eq!(restore(), Ok(()));
+}
+
+/// N843.
+#[test]
+fn a_save_that_it_has_passed_over_cannot_go_on() {
+    let scene = Scene::spoilt();
+    let file = scene.save_half();
+    scene.while_saver_is_away(|| scene.restore().unwrap());
+    assert_eq!(scene.save(file, Place::At(4)), Err(Error::WritesLost));
+    assert!(scene.read(Epoch::END) == scene.read(scene.snapshot), "it is a mix");
+    assert_eq!(scene.publish(), Ok(()));
+}
+
+#[test]
+fn nor_can_one_whose_file_has_lost_its_name_to_a_restore() {
+    let scene = Scene::spoilt();
+    let file = scene.save_half();
+    let spare = on(&scene.studio, scene.survivor, async |client| {
+        let (made, file) = client.create(Ino::ROOT, b"spare", empty_file(), Access::Write).await.unwrap();
+        client.release(file);
+        made.ino
+    });
+    scene.while_saver_is_away(|| {
+        let names = [(Name::new(b"spare").unwrap(), spare), (Name::new(b"scene").unwrap(), scene.ino)];
+        scene.ask(async move |history, _| history.exchange(Ino::ROOT, names).await).unwrap()
+    });
+    assert_eq!(scene.save(file, Place::At(4)), Err(Error::WritesLost));
+}
+
+#[test]
+fn a_new_save_works_beside_the_descriptor_that_it_has_passed_over() {
+    let scene = Scene::spoilt();
+    let old = scene.save_half();
+    scene.while_saver_is_away(|| scene.restore().unwrap());
+    let new = scene.save_half();
+    scene.while_saver_is_away(|| {});
+    assert_eq!(scene.save(old, Place::At(0)), Err(Error::WritesLost));
+    assert_eq!(scene.save(new, Place::At(4)), Ok(()));
+    assert_eq!(scene.read(Epoch::END), b"halfrest");
+}
+
+#[test]
+fn an_absent_appender_goes_on_after_it() {
+    let scene @ Scene { ino, .. } = Scene::spoilt();
+    let log =
+        on(&scene.studio, scene.saver(), async move |client| client.open(ino, Access::Write).await.unwrap());
+    scene.save(log, Place::End).unwrap();
+    scene.while_saver_is_away(|| scene.restore().unwrap());
+    assert_eq!(scene.save(log, Place::End), Ok(()));
+}
+
+/// The restore waits for another absent node, and has not asked the saver's, which returns meanwhile.
+#[test]
+fn it_gives_way_to_a_saver_that_returns_before_its_first_step() {
+    let scene @ Scene { survivor, ino, snapshot, .. } = Scene::spoilt();
+    let (studio, file, onlooker) = (&scene.studio, scene.save_half(), (scene.saver() + 1) % 6);
+    studio.computers[scene.saver()].pause();
+    studio.run_for(seconds(5.0));
+    on(studio, onlooker, async move |client| client.getattr(ino).await.unwrap());
+    studio.computers[onlooker].pause();
+    let history = studio.node(survivor).history().clone();
+    let restore = studio.computers[survivor].spawn(revert(history, snapshot, ino));
+    studio.run_for(seconds(0.1));
+    studio.computers[scene.saver()].resume();
+    on(studio, scene.saver(), async move |client| {
+        client.release(client.open(ino, Access::Write).await.unwrap())
+    });
+    assert_eq!(studio.finish(restore), Err(Refusal::HasWriters.into()));
+    assert_eq!(scene.save(file, Place::At(4)), Ok(()));
 }
