@@ -41,6 +41,8 @@ pub enum Note {
     Joiner { ino: Ino, owner: LockOwner, thread: u32 },
     /// The file has an [open save](crate::files::OpenSave), which began at this version.
     Saving { ino: Ino, since: u64 },
+    /// The thread that has opened this handle for writing.
+    Opener { handle: Handle, thread: u32 },
 }
 
 /// The notes about one thing. They are erased when this is dropped.

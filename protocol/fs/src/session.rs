@@ -113,6 +113,7 @@ struct State {
     kin: kin::Kin,
     /// Lets the dependents of one loss be sought at a time.
     judging: Budget,
+    newer_files: dependents::NewerFiles,
     lineages: lineages::Lineages,
     locks_changed: Signal,
     displaced: RefCell<displaced::Displaced>,
@@ -148,6 +149,7 @@ impl Session {
             evicting: Cell::new(false),
             unsure_files: RefCell::default(),
             judging: Budget::new(1),
+            newer_files: Default::default(),
             displaced: RefCell::default(),
             locks_changed: Signal::default(),
             changes_under_way: RefCell::default(),

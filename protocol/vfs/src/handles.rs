@@ -50,9 +50,13 @@ impl Handles {
         Handles { client: client.clone(), notes, open, opening, by_file, inherited }
     }
 
-    pub fn inherit(&self, open: OpenHandle, noted: Noted) {
+    pub fn inherit(&self, open: OpenHandle, opener: u32, noted: Noted) {
         let access = (!open.is_directory).then(|| open.flags.access.into());
-        self.client.as_user(open.uid).inherit_handle(open.fh.handle(), open.vnode.ino(), access);
+        self.client.as_user(open.uid).in_thread(opener).inherit_handle(
+            open.fh.handle(),
+            open.vnode.ino(),
+            access,
+        );
         self.open.borrow_mut().insert(open.fh, (open, Some(noted)));
         self.by_file.borrow_mut().insert((open.vnode, open.fh), open.flags);
         self.inherited.borrow_mut().insert((open.vnode, open.fh));

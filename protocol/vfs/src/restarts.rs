@@ -26,6 +26,10 @@ impl Vfs {
             Note::Opening(fh) => Some(fh),
             _ => None,
         }));
+        let openers = BTreeMap::from_iter(notes.iter().filter_map(|(note, _)| match *note {
+            Note::Client(larkfs_fs::Note::Opener { handle, thread }) => Some((handle, thread)),
+            _ => None,
+        }));
         for (note, noted) in notes {
             match note {
                 Note::Timed(vnode) => _ = self.kernel.expire(vnode),
@@ -66,7 +70,7 @@ impl Vfs {
                 Note::Readers(vnode, threads) => readers.push((vnode, threads, noted)),
                 Note::Open(open) => {
                     self.executables.add(open.vnode, open.fh, open.flags);
-                    self.handles.inherit(open, noted);
+                    self.handles.inherit(open, openers.get(&open.fh.handle()).copied().unwrap_or(0), noted);
                     if !open.is_directory {
                         let pages =
                             self.vnodes.with(open.vnode, |_| self.pages.add_handle(open.vnode, open.fh));

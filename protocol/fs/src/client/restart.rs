@@ -78,7 +78,7 @@ impl Client {
                     if file.is_shared_memory() {
                         session.spoil(&file);
                     } else if let Some(holding) = file.locks.borrow_mut().of_mut(owner) {
-                        holding.raise_halt(if stops_all { Halt::AllChanges } else { Halt::ThisFile });
+                        holding.raise_halt(if stops_all { Halt::OlderFiles } else { Halt::ThisFile });
                     }
                 }
                 Note::Author { ino, uid, thread, is_mapper } => {
@@ -92,6 +92,8 @@ impl Client {
                 Note::Saving { ino, since } => {
                     files.file(ino).iter().for_each(|it| it.save.begin(since, None))
                 }
+                // It has come with the handle.
+                Note::Opener { .. } => {}
                 Note::NoAuthor { ino } => _ = authors.entry(ino).or_default(),
             }
         }

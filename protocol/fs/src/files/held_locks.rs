@@ -30,8 +30,8 @@ pub(crate) enum Halt {
     No,
     /// The writes may have been the locked file's journal.
     ThisFile,
-    /// They were the locked file's own, and any change may end its journal.
-    AllChanges,
+    /// They were the locked file's own. Any file that existed by then may be its journal, and so can only be appended to.
+    OlderFiles,
 }
 
 /// Another user of a database that shares memory (see `locks/shared_memory.rs`).
@@ -184,7 +184,7 @@ impl HeldLocks {
             let Holding { lease, handle, user: User { uid, .. }, is_lost, has_dropped_writes, .. } = *holding;
             let is_suspect = self.unjudged_losses > 0;
             let has_dropped_writes = has_dropped_writes || is_suspect;
-            let halted = Note::Halted { ino, owner, stops_all: holding.halt() == Halt::AllChanges };
+            let halted = Note::Halted { ino, owner, stops_all: holding.halt() == Halt::OlderFiles };
             let halted = (is_suspect || holding.halt() != Halt::No).then_some(halted);
             let joiner =
                 holding.is_on_region().then_some(Note::Joiner { ino, owner, thread: holding.user.thread });

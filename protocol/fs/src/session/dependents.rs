@@ -5,18 +5,56 @@
 //! [act](super::lineages) are concerned. To find those takes a look at the authors, and until then their users' locked files
 //! are in doubt: they are not committed, and their locks do not change.
 
-use std::collections::BTreeSet;
+use std::cell::{Cell, RefCell};
+use std::collections::{BTreeMap, BTreeSet};
 use std::rc::Rc;
 
 use futures::future::join_all;
-use larkfs_base::Ino;
+use larkfs_base::{Ino, ShardId};
 use larkfs_meta::{LockOwner, Refusal};
 
 use super::{Look, Session};
-use crate::files::{File, Halt, Holding, OpenFile, Sharer, Sharing, User};
+use crate::files::{Activity, File, Halt, Holding, OpenFile, Sharer, Sharing, User};
 use crate::{Access, Error, Lineage};
 
 type Suspect = (Rc<File>, LockOwner, Holding);
+
+/// The first inode that this node has made in each shard since a locked file last lost writes. A shard's numbers only rise.
+#[derive(Default)]
+pub(super) struct NewerFiles {
+    losses: Cell<u64>,
+    firsts: RefCell<BTreeMap<ShardId, Ino>>,
+}
+
+impl NewerFiles {
+    /// The result is to be given what has been made. That counts only if no loss has come between.
+    pub fn begin_making(&self) -> impl FnOnce(Ino) {
+        let losses = self.losses.get();
+        move |ino| {
+            if self.losses.get() == losses && !self.contains(ino) {
+                self.firsts.borrow_mut().insert(ino.shard(), ino);
+            }
+        }
+    }
+
+    fn note_loss(&self) {
+        self.losses.update(|count| count + 1);
+        self.firsts.take();
+    }
+
+    pub fn contains(&self, ino: Ino) -> bool {
+        self.firsts.borrow().get(&ino.shard()).is_some_and(|&first| first <= ino)
+    }
+}
+
+/// A file whose writes are gone.
+struct Loss {
+    ino: Ino,
+    error: Error,
+    authors: BTreeSet<User>,
+    /// Those who have opened it for writing.
+    openers: BTreeSet<User>,
+}
 
 fn shows_all_handles(lineage: &Lineage, ino: Ino) -> bool {
     lineage.is_whole && !lineage.has_failed && !lineage.untold.contains(&ino)
@@ -34,8 +72,8 @@ impl Session {
             matches!(error, Error::WritesLost | Error::DataLost | Error::Refused(Refusal::Overtaken));
         for holding in file.locks.borrow_mut().all_mut() {
             holding.has_dropped_writes = true;
-            if stops_all {
-                holding.raise_halt(Halt::AllChanges);
+            if stops_all && holding.raise_halt(Halt::OlderFiles) {
+                self.0.newer_files.note_loss();
             }
         }
         self.note_halts(file);
@@ -63,12 +101,16 @@ impl Session {
             return;
         }
         let mut readers = self.0.files.handles_of(file);
+        let openers = readers.iter().filter(|it| it.access.can_write()).filter_map(|it| it.user).collect();
         let has_memory = locked.iter().any(|it| it.is_shared_memory());
         readers.retain(|it| has_memory && it.access == Access::Read);
         readers.iter().for_each(|it| it.unjudged_losses.update(|count| count + 1));
-        let (session, lost, authors) = (self.clone(), file.ino, authors.clone());
+        let (session, loss) =
+            (self.clone(), Loss { ino: file.ino, error, authors: authors.clone(), openers });
+        let judging = self.0.files.file(file.ino).map(|it| it.begin(Activity::JudgingLoss));
         self.host().spawn(async move {
-            let spoilt = session.judge_loss(lost, locked, suspects, error, authors).await;
+            let spoilt = session.judge_loss(&loss, locked, suspects).await;
+            drop(judging);
             session.judge_readers(&readers, &spoilt).await;
         });
     }
@@ -101,18 +143,16 @@ impl Session {
     /// Returns the shared memory that it has spoilt.
     async fn judge_loss(
         &self,
-        lost: Ino,
+        loss: &Loss,
         locked: Vec<Rc<File>>,
         mut suspects: Vec<Suspect>,
-        error: Error,
-        authors: BTreeSet<User>,
     ) -> Vec<Rc<File>> {
         // A crash can cost thousands of files, and one look at each author serves them all.
         let _turn = self.0.judging.take(1).await;
         let subjects = Vec::from_iter(suspects.iter().map(|(file, _, it)| (file.clone(), it.clone())));
-        self.0.lineages.look_into(&authors, &subjects, Look::Recent).await;
-        suspects.retain(|(file, _, it)| self.any_acts_for(&authors, file, it));
-        let follow = join_all(suspects.iter().map(|it| self.may_follow(it, lost, &authors))).await;
+        self.0.lineages.look_into(&(&loss.authors | &loss.openers), &subjects, Look::Recent).await;
+        suspects.retain(|(file, _, it)| self.any_acts_for(&loss.authors, file, it));
+        let follow = join_all(suspects.iter().map(|it| self.may_follow(it, loss))).await;
         let mut spoilt = Vec::new();
         for ((file, owner, _), follows) in suspects.into_iter().zip(follow) {
             file.locks.borrow_mut().of_mut(owner).into_iter().for_each(|it| it.has_dropped_writes = true);
@@ -120,7 +160,7 @@ impl Session {
                 self.spoil(&file);
                 spoilt.push(file);
             } else if follows {
-                self.halt(&file, owner, error);
+                self.halt(&file, owner, loss.error);
             }
         }
         for file in locked {
@@ -131,15 +171,16 @@ impl Session {
         spoilt
     }
 
-    /// The loss itself often ends its author, who then counts for all the locks of its user. But an author that has left its
-    /// file open worked for this lock only if a taker has that file too. A mapping can be kept unseen.
-    async fn may_follow(&self, (file, _, holding): &Suspect, lost: Ino, authors: &BTreeSet<User>) -> bool {
+    /// An author that has ended counts for all the locks of its user. But it may have been just one thread, and it worked for
+    /// this lock only if its file's opener may do so too, or a taker has that file. A mapping can be kept unseen.
+    async fn may_follow(&self, (file, _, holding): &Suspect, loss: &Loss) -> bool {
+        let lost = loss.ino;
         let is_sure = |&it: &User| match self.0.lineages.verdict(it, file, holding) {
             Some(acts) => acts,
             None => it.mapped.is_some() && it.counts_as(holding.user),
         };
         let takers = BTreeSet::from_iter(holding.takers());
-        if authors.iter().any(is_sure) {
+        if loss.authors.iter().any(is_sure) || self.any_acts_for(&loss.openers, file, holding) {
             return true;
         }
         let looks = join_all(takers.into_iter().map(|pid| self.0.kernel.lineage(pid, vec![lost]))).await;

@@ -8,7 +8,7 @@ use std::collections::BTreeSet;
 use std::rc::Rc;
 
 use larkfs_base::{Ino, LeaseId};
-use larkfs_meta::{Answer, Done, LockOwner};
+use larkfs_meta::{Answer, Change, Done, LockOwner};
 
 use super::calls::answer_without_manager;
 use super::lineages::Subject;
@@ -73,7 +73,7 @@ impl Session {
         // A halt can last as long as a daemon, so one that bars a single file must cost nothing elsewhere.
         let may_bar = |file: &Rc<File>, it: &Holding| {
             Some(file.ino) == written
-                || it.halt() == Halt::AllChanges
+                || it.halt() == Halt::OlderFiles
                 || it.is_lost
                 || it.is_in_doubt(self.lease())
         };
@@ -99,11 +99,18 @@ impl Session {
         self.0.lineages.look_into(&users, &locks, Look::Recent).await;
     }
 
-    /// Fails if the program acts for a lock that has been lost or has halted all changes, and has not been given up since.
-    pub fn check_user(&self, user: Option<User>) -> Result<()> {
+    /// Whether it matters for [`Session::check_user`] which files are changed.
+    pub fn may_bar_older_files(&self) -> bool {
+        self.has_troubled_lock(|_, it| it.halt() == Halt::OlderFiles)
+    }
+
+    /// Fails if the program acts for a lock that has been lost, and has not been given up since. So it does if that lock's
+    /// [halt](Halt::OlderFiles) bars any of the inodes that are to be `changed`, other than by appends and new names.
+    pub fn check_user(&self, user: Option<User>, changed: &[Ino]) -> Result<()> {
+        let is_any_older = || !changed.iter().all(|&it| self.0.newer_files.contains(it));
         let has_lost = !self.0.unsure_files.borrow().is_empty()
             && self.has_troubled_lock(|file, it| {
-                (it.is_lost || it.halt() == Halt::AllChanges)
+                (it.is_lost || it.halt() == Halt::OlderFiles && is_any_older())
                     && user.is_some_and(|user| self.0.lineages.acts_for(user, file, it))
             });
         if has_lost { Err(Error::LockLost) } else { Ok(()) }
@@ -115,7 +122,7 @@ impl Session {
         if !self.is_stranger_to(file, user) {
             file.check_no_lost_lock(locker)?;
         }
-        self.check_user(user)
+        self.check_user(user, &[])
     }
 
     pub fn may_mislead(&self, stamp: u64) -> bool {
@@ -184,9 +191,14 @@ impl Session {
         }
     }
 
-    /// Like [`Session::submit`], but the answer is `Withdrawn` if the user has lost a lock before the change is made, or
-    /// has been killed.
-    pub async fn submit_unless_lock_lost(&self, order: Order, user: Option<User>) -> Answer<Done> {
+    /// Like [`Session::submit`], but the answer is `Withdrawn` if the user fails [its check](Session::check_user) before
+    /// the change is made, or has been killed.
+    pub async fn submit_unless_lock_lost(
+        &self,
+        order: Order,
+        user: Option<User>,
+        changed: &[Ino],
+    ) -> Answer<Done> {
         let number = self.0.files.new_handle().0;
         self.0.changes_under_way.borrow_mut().extend(user.map(|user| (number, user)));
         scopeguard::defer! {
@@ -196,13 +208,19 @@ impl Session {
         self.look_into(user, None, Look::New).await;
         loop {
             let lease = self.await_locks(None, &user.into_iter().collect()).await;
-            if self.check_user(user).is_err()
+            if self.check_user(user, changed).is_err()
                 || self.is_killed(user)
                 || order.waiter.as_ref().is_some_and(|waiter| waiter.has_gone())
             {
                 return answer_without_manager(Ok(Done::Withdrawn));
             }
+            let note_made = self.0.newer_files.begin_making();
             let answer = self.submit(Order { only_under: Some(lease), ..order.clone() }).await;
+            if let (Some(Change::Create { .. } | Change::CreateUnnamed { .. }), Ok(Done::Inode(made))) =
+                (&order.change, &answer.outcome)
+            {
+                note_made(made.ino);
+            }
             if answer.outcome != Ok(Done::Withdrawn) {
                 return answer;
             }

@@ -57,7 +57,7 @@ impl Writer {
                 .try_for_each(|it| file.check_no_lost_lock(Some(it)))?;
             let users = mappers.iter().chain(&failed).filter_map(|it| it.mapper()).filter(|_| !is_shared);
             let users = Vec::from_iter(users);
-            users.iter().try_for_each(|&user| self.session.check_user(Some(user)))?;
+            users.iter().try_for_each(|&user| self.session.check_user(Some(user), &[ino]))?;
             let checks =
                 mappers.iter().map(|opened| match self.session.is_stranger_to(&file, opened.mapper()) {
                     true => Ok(()),

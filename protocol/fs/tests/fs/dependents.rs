@@ -4,11 +4,12 @@ use std::time::Duration;
 
 use larkfs_base::{Bytes, Ino};
 use larkfs_fs::{
-    Access, Client, Error, Handle, Lineage, Lock, LockFamily, LockOwner, Place, Refusal, Result,
+    Access, Client, Error, Handle, Kind, Lineage, Lock, LockFamily, LockOwner, Place, Refusal, Result,
+    SetAttr,
 };
 use larkfs_world::World;
 
-use crate::cluster::{Shorthand, Workstation, cluster};
+use crate::cluster::{Shorthand, Workstation, cluster, new};
 
 const USER: u32 = 7;
 const JOB: u32 = 10;
@@ -138,6 +139,116 @@ fn a_journal_is_not_ended_once_its_locked_file_has_lost_writes() {
     assert_eq!([&job, &other].map(|it| it.write(JOURNAL)), [Err(Error::LockLost), Ok(())]);
     assert_eq!([&job, &other].map(Job::remove_journal), [Err(Error::LockLost), Ok(())]);
     assert_eq!((job.unlock(), job.remove_journal()), (Err(Error::LockLost), Ok(())));
+}
+
+/// N854.
+#[test]
+fn its_holders_can_still_append_and_use_new_files() {
+    let (_world, ws) = cluster(2, 5);
+    let [job, _] = two_transactions(&ws);
+    job.write(FILE).unwrap();
+    job.lose_writes(FILE);
+    let outcomes = job.run(async |fs, [_, journal]| {
+        let (made, frame) = fs.create(Ino::ROOT, b"part", new(Kind::File), Access::Write).await?;
+        fs.put(frame, Place::At(0), "pixels".into()).await?;
+        fs.put(frame, Place::At(0), "header".into()).await?;
+        fs.setattr(made.ino, SetAttr { size: Some(3), ..SetAttr::default() }).await?;
+        fs.mv(Ino::ROOT, b"part", Ino::ROOT, b"frame", true).await?;
+        fs.put(journal, Place::At(3), "more".into()).await?;
+        fs.put(journal, Place::End, "more".into()).await?;
+        let onto_journal = fs.mv(Ino::ROOT, b"frame", Ino::ROOT, b"journal-10", true).await;
+        let of_journal = fs.mv(Ino::ROOT, b"journal-10", Ino::ROOT, b"done", true).await;
+        fs.rm(Ino::ROOT, b"frame").await.map(|()| [onto_journal, of_journal])
+    });
+    assert_eq!(outcomes, Ok([Err(Error::LockLost); 2]));
+}
+
+#[test]
+fn a_file_that_is_newer_than_one_loss_may_be_the_journal_of_the_next() {
+    let (_world, ws) = cluster(2, 5);
+    let [job, other] = two_transactions(&ws);
+    job.lose_writes(FILE);
+    other.run(async |fs, _| fs.create(Ino::ROOT, b"undo", new(Kind::File), Access::Write).await).unwrap();
+    other.lose_writes(FILE);
+    assert_eq!(other.run(async |fs, _| fs.rm(Ino::ROOT, b"undo").await), Err(Error::LockLost));
+}
+
+const CHILD: u32 = 11;
+
+impl<'a> Job<'a> {
+    /// A child or a thread opens the journal, of which the job has no descriptor, and writes it.
+    fn leave_journal_to(&self, helper: u32, lineage: Option<Vec<u32>>) -> Job<'a> {
+        let ino = self.files[JOURNAL];
+        self.run(async |fs, [_, journal]| fs.release(journal));
+        let open = async move |fs: Client| fs.as_user(USER).in_thread(helper).open(ino, Access::Write).await;
+        let helper = Job { pid: helper, handles: [self.ws.run(open).unwrap(); 2], ..*self };
+        let seen = lineage.map(|processes| Lineage { processes, is_whole: true, ..Lineage::default() });
+        self.ws.kernel.lineages.borrow_mut().extend(seen.map(|it| (helper.pid, it)));
+        helper.write(JOURNAL).unwrap();
+        helper
+    }
+
+    /// Its unsaved writes to the journal are overtaken, and dropped once its node is back.
+    fn be_overtaken(&self, world: &World, rival: &Workstation) {
+        world.isolate(&self.ws.computer);
+        let handle = rival.open(self.files[JOURNAL], Access::Write);
+        rival.write(handle, Place::At(0), "own").and(rival.close(handle)).unwrap();
+        world.heal();
+    }
+}
+
+/// N796.
+#[test]
+fn the_journal_of_a_child_that_has_ended_stops_its_parent() {
+    let (world, ws) = cluster(5, 5);
+    let job = Job::start(&ws, JOB, "old".into());
+    job.lock(WHOLE, true).unwrap();
+    job.leave_journal_to(CHILD, None).be_overtaken(&world, &ws[1]);
+    let_all_be_saved(&world);
+    assert_eq!(job.write(FILE), Err(Error::LockLost));
+}
+
+#[test]
+fn a_child_cannot_exit_before_it_has_been_told_from_other_jobs() {
+    let (world, ws) = cluster(5, 5);
+    let jobs = [JOB, OTHER_JOB].map(|pid| Job::start(&ws, pid, "old".into()));
+    jobs.iter().for_each(|it| it.lock(WHOLE, true).unwrap());
+    let child = jobs[0].leave_journal_to(CHILD, Some(vec![CHILD, JOB]));
+    ws[4].kernel.look_time.set(Duration::from_secs(1));
+    child.be_overtaken(&world, &ws[1]);
+    assert_eq!(child.run(async |fs, [_, journal]| fs.flush(journal, None).await), Err(Error::WritesLost));
+    ws[4].kernel.lineages.borrow_mut().remove(&CHILD);
+    let_all_be_saved(&world);
+    assert_eq!(jobs.map(|it| it.write(FILE)), [Err(Error::LockLost), Ok(())]);
+}
+
+/// N797. The thread that has joined the region is the last to be seen, and has no descriptors left.
+#[test]
+fn a_region_is_refused_though_its_program_was_ending_as_its_writes_were_dropped() {
+    let (world, ws) = cluster(5, 5);
+    let job = Job::start(&ws, JOB, "old".into());
+    let region = job.files[FILE];
+    job.run(async |fs, [file, _]| fs.join_region(file, false).await).unwrap();
+    let writer = job.leave_journal_to(CHILD, None);
+    let ending = Lineage { processes: vec![CHILD], is_whole: true, ..Lineage::default() };
+    ws[4].kernel.lineages.borrow_mut().insert(JOB, ending);
+    writer.be_overtaken(&world, &ws[1]);
+    let_all_be_saved(&world);
+    job.run(async |fs, [file, _]| fs.release(file));
+    let_all_be_saved(&world);
+    let joined =
+        ws[4].run(async move |fs| fs.join_region(fs.open(region, Access::ReadWrite).await?, false).await);
+    assert_eq!(joined, Err(Refusal::LocksFull.into()));
+}
+
+#[test]
+#[larkfs_bugs::open(N815, "a stranger was refused")]
+fn a_stranger_that_cannot_be_looked_at_does_not_share_a_halt() {
+    let (_world, ws) = cluster(2, 5);
+    let [job, other] = two_transactions(&ws);
+    job.lose_writes(FILE);
+    ws[4].kernel.lineages.borrow_mut().insert(OTHER_JOB, Lineage { has_failed: true, ..Lineage::default() });
+    assert!(other.remove_journal().is_ok(), "a stranger was refused");
 }
 
 #[test]

@@ -52,8 +52,10 @@ pub struct KeepingKernel {
     /// A program's `write` has the inode's lock until then.
     pub writing_until: Cell<Instant>,
     /// By thread. Any other cannot be seen.
-    pub lineages: RefCell<BTreeMap<u32, Lineage>>,
+    pub lineages: Rc<RefCell<BTreeMap<u32, Lineage>>>,
     pub looks: Cell<usize>,
+    /// How long a look waits for its turn.
+    pub look_time: Cell<Duration>,
     /// What each process has mapped. With `None`, the look never ends.
     pub maps: RefCell<BTreeMap<u32, Option<Ino>>>,
     pub killed: RefCell<BTreeSet<u32>>,
@@ -72,8 +74,9 @@ impl KeepingKernel {
             growing_time,
             growing_until,
             writing_until,
-            lineages: RefCell::default(),
+            lineages: Rc::default(),
             looks: Cell::default(),
+            look_time: Cell::default(),
             maps: RefCell::default(),
             killed: RefCell::default(),
         }
@@ -150,8 +153,13 @@ impl Kernel for KeepingKernel {
 
     fn lineage(&self, thread: u32, _: Vec<Ino>) -> LocalBoxFuture<'static, Option<Lineage>> {
         self.looks.update(|count| count + 1);
-        let lineage = self.lineages.borrow().get(&thread).cloned();
-        self.host.sleep(FORGETTING_TIME).map(|()| lineage).boxed_local()
+        let (host, lineages, wait) = (self.host.clone(), self.lineages.clone(), self.look_time.get());
+        Box::pin(async move {
+            OptionFuture::from((!wait.is_zero()).then(|| host.sleep(wait))).await;
+            let lineage = lineages.borrow().get(&thread).cloned();
+            host.sleep(FORGETTING_TIME).await;
+            lineage
+        })
     }
 
     fn mapped_by(&self, processes: Vec<u32>, _: Vec<Ino>) -> LocalBoxFuture<'static, Vec<Ino>> {
