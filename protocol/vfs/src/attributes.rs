@@ -272,11 +272,13 @@ impl Vfs {
         if name.starts_with(ACLS.as_bytes()) && (origin.errand.is_some() || !self.gates.may_be_open(vnode)) {
             self.kernel.expire(vnode);
         }
+        self.check_sight_of_xattr(origin, vnode, Some(name)).await?;
         Ok(value?)
     }
 
     pub async fn listxattr(&self, origin: Origin, vnode: Vnode) -> Result<Vec<Bytes>> {
         let mut names = self.client.listxattr(vnode.ino()).await?;
+        self.check_sight_of_xattr(origin, vnode, None).await?;
         let is_trusted = LazyCell::new(|| self.kernel.is_administrator(origin));
         names.retain(|name| !name.starts_with(b"trusted.") || *is_trusted);
         Ok(names)

@@ -43,11 +43,39 @@ impl Vfs {
 
     /// After a file's bytes, a link's target or a directory's entries have been read.
     pub(crate) async fn check_sight_of_contents(&self, origin: Origin, vnode: Vnode) -> Result<()> {
+        self.check_sight_after_read(origin, vnode, |attr| attr.stamps.contents).await
+    }
+
+    /// After one of an inode's extended attributes has been read, or with no `name` the list of them.
+    pub(crate) async fn check_sight_of_xattr(
+        &self,
+        origin: Origin,
+        vnode: Vnode,
+        name: Option<&[u8]>,
+    ) -> Result<()> {
+        if origin.errand.is_some() || !self.client.may_mislead(u64::MAX) {
+            return Ok(());
+        }
+        // The kernel reads ACLs and capabilities by itself, for calls that show nothing of them.
+        let may_be_kernels =
+            name.is_some_and(|it| it.starts_with(b"system.") || it.starts_with(b"security."));
+        if may_be_kernels && self.kernel.system_call(origin).await != SystemCall::GetXattr {
+            return Ok(());
+        }
+        self.check_sight_after_read(origin, vnode, |attr| attr.stamps.attributes).await
+    }
+
+    async fn check_sight_after_read(
+        &self,
+        origin: Origin,
+        vnode: Vnode,
+        stamp_of: fn(&Attr) -> u64,
+    ) -> Result<()> {
         // Only a holder need wait for the attributes.
         if self.check_sight(origin, u64::MAX).await.is_ok() {
             return Ok(());
         }
         let attr = Box::pin(self.client.getattr_afresh(vnode.ino())).await?;
-        self.check_sight(origin, attr.stamps.contents).await
+        self.check_sight(origin, stamp_of(&attr)).await
     }
 }
