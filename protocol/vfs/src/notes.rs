@@ -101,6 +101,11 @@ pub enum Note {
     },
     /// From level 9. The open file's pages may still show writes that have been dropped.
     Fencing(Vnode),
+    /// The directory whose quotas cover a file that is open for writing.
+    Home {
+        file: Vnode,
+        dir: Vnode,
+    },
 }
 
 /// A directory, and a name in it. The name is empty if it is too long.

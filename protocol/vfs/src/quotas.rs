@@ -1,5 +1,6 @@
 //! Refusing more below a directory that is over its quota.
 
+use std::cell::Cell;
 use std::rc::Rc;
 use std::time::Duration;
 
@@ -7,7 +8,15 @@ use larkfs_map::Quotas;
 
 use crate::error::{Error, Result};
 use crate::ids::Vnode;
+use crate::notes::{Note, Noted};
 use crate::vfs::Vfs;
+
+/// The directory of a file that has been opened for writing. Its vnode has no place after a restart, or if it has no name.
+#[derive(Default)]
+pub(crate) struct Home {
+    dir: Cell<Option<Vnode>>,
+    noted: Cell<Option<Noted>>,
+}
 
 impl Vfs {
     /// Fails if the directory is in a tree that has been over its quota for `grace`.
@@ -19,13 +28,19 @@ impl Vfs {
 
     /// The same, for the directory in which the file was last looked up.
     pub(crate) async fn check_quota_above(&self, file: Vnode, grace: Duration) -> Result<()> {
-        match self
-            .quotas
-            .any_exceeded()
-            .and_then(|_| self.vnodes.with(file, |known| Some(known.place()?.dir)))
-        {
+        let dir = || self.vnodes.with(file, |known| Some(known.place()?.dir));
+        match self.quotas.any_exceeded().and_then(|_| dir().or_else(|| self.pages.of(file)?.home.dir.get())) {
             Some(dir) => self.check_quota(dir, grace).await,
             None => Ok(()),
+        }
+    }
+
+    /// Does nothing unless the file is open for writing.
+    pub(crate) fn note_home(&self, file: Vnode, dir: Vnode) {
+        if let Some(pages) = self.pages.of(file).filter(|_| self.handles.any_writer(file).is_some())
+            && pages.home.dir.replace(Some(dir)) != Some(dir)
+        {
+            pages.home.noted.set(self.lapses.notes.write(&Note::Home { file, dir }));
         }
     }
 

@@ -21,7 +21,7 @@ impl Vfs {
         let (mut bookmarks, mut directories) = (BTreeMap::new(), BTreeMap::new());
         let (mut written, mut will_ask, mut readers) = (Vec::new(), Vec::new(), Vec::new());
         let (mut cuts, mut former_ends, mut lookups) = (Vec::new(), Vec::new(), Vec::new());
-        let (mut refreshers, mut fencing) = (Vec::new(), Vec::new());
+        let (mut refreshers, mut fencing, mut homes) = (Vec::new(), Vec::new(), Vec::new());
         let unanswered = BTreeSet::from_iter(notes.iter().filter_map(|(note, _)| match *note {
             Note::Opening(fh) => Some(fh),
             _ => None,
@@ -58,6 +58,7 @@ impl Vfs {
                     refreshers.push((vnode, size, thread, process, noted))
                 }
                 Note::Fencing(vnode) => fencing.push((vnode, noted)),
+                Note::Home { file, dir } => homes.push((file, dir, noted)),
                 Note::Twin { .. } | Note::Passed { .. } => {}
                 Note::FormerEnds(vnode, least, most) => former_ends.push((vnode, least..=most, noted)),
                 Note::RefusedRegion(region, thread) => self.refused_regions.add(region, thread, Some(noted)),
@@ -91,6 +92,7 @@ impl Vfs {
         for (vnode, is_retired, _noted) in stored_to {
             self.pages.of(vnode).inspect(|pages| self.note_stored_to(pages, is_retired));
         }
+        homes.into_iter().for_each(|(file, dir, _noted)| self.note_home(file, dir));
         directories.into_iter().for_each(|((_, dir), place)| self.inherit_directory(dir, place));
         for (vnode, thread, aim, noted) in written {
             let Some(pages) = self.pages.of(vnode) else { continue };
