@@ -342,6 +342,11 @@ impl Kernel for Linux {
         ready(Vec::new()).boxed_local()
     }
 
+    /// No thread has one but the root.
+    fn working_directories(&self) -> Finished<Vec<Ino>> {
+        ready(Vec::new()).boxed_local()
+    }
+
     fn claim_of(&self, origin: Origin) -> Finished<Option<[(Vnode, Name); 2]>> {
         ready(self.claims.borrow().get(&origin.thread).cloned()).boxed_local()
     }

@@ -8,7 +8,7 @@
 //! answer is on its way for any former name. A lookup of that name waits for such an answer, so an errand makes one.
 //!
 //! A manager announces each move before the `rename` returns. A move that this node has missed shows in the directory's
-//! attributes, and those of the latest directories are looked at after each new lease.
+//! attributes, and after each new lease the node looks at those of the latest directories, and of those that programs are in.
 
 use std::cell::RefCell;
 use std::collections::{BTreeMap, BTreeSet};
@@ -30,7 +30,7 @@ use crate::types::Origin;
 use crate::vfs::Vfs;
 use crate::vnodes::{Place, Role};
 
-/// Linux does not say which directories programs are in, so this many of those that were used last are watched.
+/// Linux does not tell the node which directories programs use, so this many of those that were used last are watched.
 const WATCHED_MAX: usize = 4096;
 /// Nor which files they hold with `O_PATH`.
 const WATCHED_FILES_MAX: usize = 256;
@@ -421,7 +421,33 @@ impl Vfs {
             self.settle_unasked(vnode).await
         };
         let watched = [self.vnodes.recent(true, WATCHED_MAX), self.vnodes.recent(false, WATCHED_FILES_MAX)];
-        stream::iter(watched.concat()).for_each_concurrent(LOOKS_AT_ONCE, look).await;
+        stream::iter(watched.concat()).for_each_concurrent(LOOKS_AT_ONCE, &look).await;
+        if watched[0].len() == WATCHED_MAX || !self.vnodes.is_complete() {
+            let mut older = self.directories_in_use().await;
+            watched[0].iter().for_each(|it| _ = older.remove(it));
+            stream::iter(older).for_each_concurrent(LOOKS_AT_ONCE, look).await;
+        }
+    }
+
+    /// The working directories and all above them. `getcwd` passes no gate, and Linux keeps them however long they are unused.
+    async fn directories_in_use(&self) -> BTreeSet<Vnode> {
+        let (mut seen, mut next) = (BTreeSet::from([Ino::ROOT]), self.kernel.working_directories().await);
+        while let Some(ino) = next.pop() {
+            if seen.insert(ino) {
+                next.extend(
+                    self.client
+                        .peek(ino)
+                        .await
+                        .ok()
+                        .filter(|it| it.kind == Kind::Directory)
+                        .map(|it| it.parent),
+                );
+            }
+        }
+        let dirs = BTreeSet::from_iter(seen.into_iter().filter_map(|ino| self.vnodes.current(ino)));
+        dirs.iter()
+            .for_each(|&dir| self.vnodes.with(dir, |known| _ = known.kind.get_or_insert(Kind::Directory)));
+        dirs
     }
 
     /// A manager announces moves only to nodes that have lately looked up some directory in its shard.

@@ -193,6 +193,10 @@ impl Vnodes {
         vnodes
     }
 
+    pub fn is_complete(&self) -> bool {
+        self.is_complete.get()
+    }
+
     /// For a vnode that the kernel has.
     pub fn with<T>(&self, vnode: Vnode, look: impl FnOnce(&mut Known) -> T) -> T {
         let mut all = self.known.borrow_mut();

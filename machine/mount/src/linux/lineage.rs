@@ -1,7 +1,8 @@
-//! Finding a thread's ancestors, and which handles and mappings they have. Only an errand may do so.
+//! Finding a thread's ancestors, and which handles, mappings and working directories they have. Only an errand may do so.
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::os::fd::{AsFd, AsRawFd, OwnedFd};
+use std::path::PathBuf;
 use std::{fs, io, mem};
 
 use larkfs_base::Ino;
@@ -75,6 +76,14 @@ pub fn mapped_by(processes: &[u32], mut files: Vec<Ino>) -> Vec<Ino> {
     }
     files.retain(|it| mapped.contains(&(device, it.number())));
     files
+}
+
+pub fn working_directories() -> Vec<Ino> {
+    let Ok((device, _)) = identity(CWD, ".") else { return Vec::new() };
+    let paths_in = |dir: PathBuf| fs::read_dir(dir).into_iter().flatten().flatten().map(|it| it.path());
+    let threads = paths_in("/proc".into()).flat_map(|process| paths_in(process.join("task")));
+    let found = threads.filter_map(|thread| identity(CWD, thread.join("cwd")).ok());
+    Vec::from_iter(BTreeSet::from_iter(found.filter(|it| it.0 == device).map(|it| Ino::from_number(it.1))))
 }
 
 fn file_of_mapping(line: &str) -> Option<Identity> {
