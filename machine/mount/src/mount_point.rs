@@ -10,7 +10,7 @@ use rustix::mount::{UnmountFlags, unmount};
 use rustix::process::geteuid;
 
 use crate::attach::detach;
-use crate::{MountError, table};
+use crate::{MountError, cover, table};
 
 /// A node that is running answers `statfs` by itself.
 const ANSWER_TIME_MAX: Duration = Duration::from_secs(1);
@@ -26,12 +26,16 @@ pub fn resolve(dir: &Path, data: &Path) -> Result<PathBuf, MountError> {
     if data.starts_with(&dir) { Err(MountError::HidesData) } else { Ok(dir) }
 }
 
-/// Ends the connection of a mount that has no node. Root leaves one such mount beneath the new, so that the bare directory
-/// does not show even for a moment.
-pub fn clear(dir: &Path, data: &Path) -> Result<(), MountError> {
+/// Ends the connection of a mount that has no node. Root leaves one such mount or a cover beneath the new, so that the bare
+/// directory does not show even for a moment, now or after an `umount`. Returns whether it has had to make that cover.
+pub fn clear(dir: &Path, data: &Path) -> Result<bool, MountError> {
     let bad = |error| MountError::BadDirectory(dir.into(), error);
     let former = Vec::from_iter(table::at(dir)?.take_while(|mount| mount.is_larkfs() || mount.is_cover()));
-    let Some(top) = former.first() else { return fs::read_dir(dir).map(drop).map_err(bad) };
+    let Some(top) = former.first() else {
+        fs::read_dir(dir).map_err(bad)?;
+        let covered = geteuid().is_root().then(|| cover(dir)).transpose();
+        return covered.map(|it| it.is_some()).map_err(|error| MountError::Refused(dir.into(), error));
+    };
     // No other process has this node's data directory.
     if top.is_larkfs() && is_served(dir)?.unwrap_or(top.source != data) {
         return Err(MountError::InUse(dir.into()));
@@ -42,7 +46,7 @@ pub fn clear(dir: &Path, data: &Path) -> Result<(), MountError> {
     former.iter().skip(geteuid().is_root().into()).try_for_each(|_| detach(dir)).map_err(bad)?;
     // Whoever lets go of it last waits while the kernel frees its inodes: seconds for each million.
     let _or_it_is_dropped_here = thread::Builder::new().name("unmount".into()).spawn(move || drop(hold));
-    Ok(())
+    Ok(false)
 }
 
 /// Takes away every cover, and every mount that has no node.

@@ -39,7 +39,8 @@ def case(cluster: Cluster) -> bool:
     start()
     is_over.set()
     faults = {"it seemed empty": was_empty.is_set(), "it took a save while stopped": has_saved}
-    faults["mounts pile up"] = Path("/proc/self/mounts").read_text().count(f" {place} ") != 1
+    # The node's own, and the cover beneath it.
+    faults["mounts pile up"] = Path("/proc/self/mounts").read_text().count(f" {place} ") != 2
     say(faults)
     return any(faults.values())
 
