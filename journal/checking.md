@@ -1948,6 +1948,12 @@ Other changes refuse more, with a clear error: `touch -d` no longer accepts a ma
 |---|---|---|
 | `a_holder_that_is_behind_with_its_notices_keeps_its_lease` | It appends where it overwrote, since an overwrite no longer earns a notice. Its limits are the same. | To be checked. |
 | `calls_cost_more_in_a_crowd.py append`, which was open | It passed 6 runs of 6, but with 4.9 to 5.5 recalls against a limit of about 6, and that count depends on the host's speed. `openers_hear_of_every_append.py` forces the case instead, and `crowded_logs.rs` compares crowds of 20 and 200. | To be checked. |
+## A cover beneath the mount, and the last release
+| Test | Change | Verdict |
+|---|---|---|
+| W50, `stopped_mount_point.py` | After a stop, a crash and two starts, the mount point must have exactly two mounts, and not one, since a cover lies beneath the node's (N795). | To be checked. |
+| N842, N845, and the `mixed` forms of `full_disks_keep_the_history.py` | Their old nodes are of 40c8c4e3, as their texts say. `mixed-versions` had given them 0b44131a. | To be checked. |
+| The scripts of N843, N854, N607, N663 and N723 | They gain forms and further demands. N843's accepts only two outcomes. | To be checked. |
 
 ## An eviction by the host
 | Test | Change | Verdict |

@@ -43,12 +43,12 @@ N720's first script then showed a false loss with the fix. SQLite had rolled bac
 - A job that loses any writes, even to its log, cannot write a file that it has locked until it has locked it anew. Its own WAL, LMDB or Berkeley DB database gives `ENOLCK` until its programs have left.
 - An author that cannot be seen, such as one that has ended, still fails the next unlock of all its user's jobs. It halts only those whose takers have the lost file open, or cannot be seen either.
   Lost stores of an unseen author halt them all, since a mapping needs no descriptor. A mapping's owner is unseen after a restart, if the crash took a write-back that the node had read.
-  So that user's jobs that have lost nothing are halted too. That is [N855](N854-N855-halts-reach-too-far.md), which is open.
-- If the locked file itself has lost writes, all its holder's descendants are halted, even those that start later. One heartbeat in a launcher's pid file is enough. That is [N854](N854-N855-halts-reach-too-far.md), which is open.
+  So that user's jobs that have lost nothing are halted too. That is [N855](N854-N855-N796-N797-N880-whom-a-halt-reaches.md), which has since been fixed.
+- If the locked file itself has lost writes, all its holder's descendants are halted, even those that start later. One heartbeat in a launcher's pid file is enough. That is [N854](N854-N855-N796-N797-N880-whom-a-halt-reaches.md), which has since been fixed.
 - While any lock was halted, every program of the machine paid for looks. That was [N851](N851-N853-bystanders-pay-for-looks.md).
 - Berkeley DB must be recovered after any such loss, and after its machine has died, as its manual asks. The first program to open an environment makes one more call to the manager.
 
 **Left.** A child that opens a journal itself, loses writes to it and ends before the look, does not halt its parent's lock. The parent learns of it from the child, or from its unlock.
-A region is missed if a thread other than its program's first has opened it, and that program ends during the look. Both are from reading, and are the open bugs N796 and N797.
+A region is missed if a thread other than its program's first has opened it, and that program ends during the look. Those were [N796 and N797](N854-N855-N796-N797-N880-whom-a-halt-reaches.md).
 
 **Tests.** `dependents.rs` among the client's tests, and `lab/bugs/run N720 N722 N724 N725`. Each of the first, and the scripts of N720 and N722, has a second job of the same user that must not fail.

@@ -34,7 +34,7 @@ A restore and a save exclude each other.
 - `HasOpenSave` and the question `IsBeingSaved` are level 9. Below that, a reversion goes by the list of writers, and a swap by nothing.
 
 ## What is left
-A program that closes the file between the parts of its save, or has opened it and not yet changed it, is not seen to be saving. Nor is one whose node has no lease, which is the open bug [N843](N843-a-restore-misses-an-absent-save.md). What is missed below level 9 is the open bug N792.
+A program that closes the file between the parts of its save, or has opened it and not yet changed it, is not seen to be saving. One whose node has no lease was missed too, and so were most below level 9. Those were [N843 and N792](N843-N792-a-restore-missed-an-absent-save.md).
 
 ## Tests
 `history/restore_amid_a_save.py`, in both forms, and `history/killed_restore_and_a_save.py` fail on real nodes without the fix.

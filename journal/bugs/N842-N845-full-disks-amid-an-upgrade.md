@@ -21,4 +21,4 @@ At level 8, deleting on full disks costs history within the reserve again (J7), 
 In that one the chair dropped the oldest. We believe that bytes which come free while others are deleted spoil its account of what each snapshot has.
 
 ## Tests
-`history/full_disks_amid_an_upgrade.py`, beside the last release, and the unit test of the ceiling. The simulator cannot run a node of level 8.
+`history/full_disks_amid_an_upgrade.py`, beside the last release, and the unit test of the ceiling. `full_disks_keep_the_history.py old mixed` shows N846, and is expected to fail. The simulator cannot run a node of level 8.

@@ -23,7 +23,7 @@ The *first audit of the code* is the [hostile reading of `d214d2e`](../open-bugs
 - [N850](N850-programs-entered-a-spoilt-region-together.md): Programs that started together all entered a spoilt region of Berkeley DB.
 - [N852](N852-a-lost-region-failed-other-jobs.md): A lost region of Berkeley DB failed all jobs of its user on that machine.
 - [N851 and N853](N851-N853-bystanders-pay-for-looks.md): A halted lock slowed every program, and looks that waited in line failed them.
-- [N854 and N855](N854-N855-halts-reach-too-far.md): A halt after a crash reaches jobs that have lost nothing. Both are open.
+- [N854, N855, N796, N797, N880](N854-N855-N796-N797-N880-whom-a-halt-reaches.md): A halt after a crash reached jobs that had lost nothing, and missed some that had. N880 is open.
 - [N800](N800-lmdbs-reader-went-back.md): After a crash, a reader of LMDB saw less than had been synced.
 - [L13](L13-zeroes-are-saved.md): Zeroes were saved after a `read` into a mapping, and over an append.
 - [L14](L14-dirty-pages-of-a-paused-node.md): A paused node's dirty pages stayed readable and writable.
@@ -431,10 +431,10 @@ The *first audit of the code* is the [hostile reading of `d214d2e`](../open-bugs
 - [N149](N149-recoveries-at-once-get-two-regions.md): Recoveries at once get two regions of Berkeley DB.
 - [N150](N150-an-early-container-never-gets-the-mount.md): A container that starts before the mount never gets it.
 - [N739, J6](N739-J6-a-restore-and-a-save-made-a-mix.md): A restore and a save made a mix, and nobody was told.
-- [N843](N843-a-restore-misses-an-absent-save.md): A restore misses a save whose node is away. It is open.
+- [N843, N792](N843-N792-a-restore-missed-an-absent-save.md): A restore missed a save whose node was away, or of the last release.
 - [N841](N841-a-refused-restore-took-rights-away.md): A refused restore took rights away.
 - [N731, N733, N735, N790, N791](N731-N733-N735-N790-N791-a-restore-and-rights.md): A restore showed old contents to new readers, and changed a newer name.
-- [N734, J10](N734-J10-an-unmounted-mount-point-stayed-bare.md): After `umount`, the mount point stayed bare.
+- [N734, N795, J10](N734-N795-J10-an-unmounted-mount-point-stayed-bare.md): After `umount`, the mount point stayed bare.
 - [N738](N738-mappings-ignored-a-quota.md): A quota never stopped a job that lengthens its file and stores to a mapping.
 - [N151](N151-restore-in-place-shows-zeroes.md): A restore in place shows zeroes that neither version has.
 - [N152](N152-restore-drops-a-name-during-an-upgrade.md): During an upgrade, a restore takes a file's name away for a moment.
@@ -471,12 +471,14 @@ The *first audit of the code* is the [hostile reading of `d214d2e`](../open-bugs
 - [N690, N691](N690-N691-a-long-queue-was-never-answered.md): A long queue at one file was never answered, and took gigabytes.
 - [N607](N607-a-lost-holder-reads-new-attributes.md): A lost lock's holder reads the next holder's extended attributes.
 - [N626, N683, J31](N626-N683-J31-a-loan-spoils-nice.md): `nice(5)` after small writes left a job at -5.
+- [N607](N607-a-lost-holder-reads-new-attributes.md): A lost lock's holder read the next holder's extended attributes.
+- [N626, N683](N626-N683-a-loan-spoils-nice.md): `nice(5)` after small writes leaves a job at -5.
 - [N627, N628, N678, N679, N685](N627-N628-N678-N679-N685-a-read-ahead-outlives-close.md): A read ahead keeps a closed file in use.
 - [N631](N631-a-snapshots-directory-goes-stale.md): A directory of a snapshot gives `ESTALE` after a large listing.
 - [N660](N660-a-restart-beside-open-files.md): A restart beside 10,000 open files stalls the machine.
 - [N661](N661-an-exit-with-many-locks.md): An exit with 1,500 locks stalls the machine.
 - [N662](N662-a-restart-fills-managers.md): One job's restart makes other machines take gigabytes.
-- [N663](N663-getcwd-stays-old.md): `getcwd` stays old after a pause, if a `find` has passed.
+- [N663](N663-getcwd-stays-old.md): `getcwd` stayed old after a pause, if a `find` had passed.
 - [N664](N664-a-removed-directory-goes-stale.md): A removed working directory gives `ESTALE`, if a `find` has passed.
 - [N666](N666-a-pause-with-many-locks.md): After a pause with 5,000 locks, saves wait for a minute.
 - [N668](N668-a-restart-loses-a-lock.md): A restart gives 0, and has lost another user's lock.
@@ -493,7 +495,7 @@ The *first audit of the code* is the [hostile reading of `d214d2e`](../open-bugs
 - [N820, N821, N822, N823](N820-N821-N822-N823-an-import-and-its-sources.md): An import misjudged its source.
 - [N824](N824-a-backup-parted-a-file-with-many-names.md): A backup parted a file with many names.
 - [N830](N830-a-restart-repeated-an-old-fence.md): A restart killed a healthy job beside a failed descriptor.
-- [N723](N723-an-open-file-escapes-its-quota.md): After a restart, an open file escapes its quota.
+- [N723](N723-an-open-file-escapes-its-quota.md): After a restart, an open file escaped its quota.
 - [N726](N726-a-copy-is-refused-after-a-stop.md): `copy_file_range` gives `EPERM` after a clean stop and start.
 - [N705](N705-an-exited-mover-kept-its-turn.md): Renames waited for programs that had exited.
 - [N721](N721-an-exchanged-file-was-followed.md): Exchanging a file with a directory hung after another machine's restart.

@@ -97,4 +97,4 @@ def case(cluster):
     return verdict(is_bug, "the deleted scene is gone from the history", "the history has the deleted scene")
 
 
-judge(case, "dnnnd" if IS_MIXED else 5, "--capacity", "128MiB")
+judge(case, "lnnnl" if IS_MIXED else 5, "--capacity", "128MiB")

@@ -1,6 +1,7 @@
 """N607: a lock's holder is paused, and another machine takes the lock and sets an extended attribute.
 
-It shows if the former holder is given the new value. With `control` the file's bytes are changed and read instead.
+It shows if the former holder is given the new value or list, or is refused those of a file that has not changed.
+With `control` the file's bytes are changed and read instead.
 """
 
 import os
@@ -19,7 +20,9 @@ LOOK = "Path('asset').read_bytes()" if IS_CONTROL else "os.getxattr('asset', 'us
 def case(cluster):
     here, there = cluster.mounts[1:3]
     Path(here, "lock").touch(), Path(here, "asset").write_text("old")
-    os.setxattr(f"{here}/asset", "user.version", b"old")
+    Path(here, "other").touch()
+    for name in "asset", "other":
+        os.setxattr(f"{here}/{name}", "user.version", b"old")
     holder, rival = job_of(0, f"os.chdir({here!r})", LOCK), job_of(0, f"os.chdir({there!r})")
     cluster.processes[1].send_signal(signal.SIGSTOP)
     answer = rival(f"{LOCK}; {CHANGE}", 20)
@@ -27,7 +30,9 @@ def case(cluster):
     require(answer is None, f"the rival's lock and change gave: {answer}")
     require(cluster.wait(lambda: cluster.is_ok(1), 20), "the node has not come back")
     say("the holder of the lost lock gets", seen := holder(LOOK))
-    return seen == b"new"
+    names, unchanged = holder("os.listxattr('asset')"), holder("os.getxattr('other', 'user.version')")
+    say("its list gives", names, "and another file's attribute", unchanged)
+    return (seen, names, unchanged) != ("EIO", "EIO", b"old")
 
 
 judge(case, 3)

@@ -1,8 +1,9 @@
 """N723: after its node's restart, a file that was open already can be written however far it is over its quota.
 
-With `control` there is no restart.
+With `control` there is no restart. With `unnamed` there is none either, and the file is made with `O_TMPFILE`.
 """
 
+import sys
 import time
 
 from common import say
@@ -16,10 +17,13 @@ PATIENCE = 16
 def case(cluster):
     show = shared_directory(cluster, "show")[0]
     must_run("larkfs", "quota", "set", show, "1MiB")
-    job = job_of(1000, f"log = os.open('{show}/log', os.O_WRONLY | os.O_CREAT | os.O_APPEND)")
-    if not IS_CONTROL:
+    path, how = (show, "O_TMPFILE") if "unnamed" in sys.argv else (f"{show}/log", "O_CREAT")
+    job = job_of(1000, f"log = os.open('{path}', os.O_WRONLY | os.{how} | os.O_APPEND)")
+    if not IS_CONTROL and "unnamed" not in sys.argv:
         must_run("larkfs", "restart", "--out-of-turn", cluster.mounts[0])
-    answer = job("os.write(log, bytes(2 << 20)), os.fsync(log)")
+    # A file with no name is not counted.
+    filler = f"os.open('{show}/frames', os.O_WRONLY | os.O_CREAT)" if "unnamed" in sys.argv else "log"
+    answer = job(f"os.write(filler := {filler}, bytes(2 << 20)), os.fsync(filler)")
     require(answer == (2 << 20, None), f"the first write gave {answer}")
     began = time.monotonic()
     is_refused = cluster.wait(lambda: job("os.write(log, bytes(10_000))") == "EDQUOT", PATIENCE)
