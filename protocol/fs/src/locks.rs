@@ -58,26 +58,16 @@ impl Locks {
         locks
     }
 
-    /// Fails with `Locked` if another owner is in the way.
-    pub async fn try_lock(&self, handle: Handle, lock: Lock, user: User) -> Result<()> {
+    /// Fails with `Locked` if another owner is in the way, or with `in_turn`, if an earlier waiter is.
+    pub async fn try_lock(&self, handle: Handle, lock: Lock, user: User, in_turn: bool) -> Result<()> {
         let opened = self.files.opened(handle)?;
         if lock.range.is_empty() {
             return Err(Refusal::Invalid.into());
         }
         let (reply, outcome) = oneshot::channel();
         opened.file().lock_attempts.borrow_mut().push(lock.owner);
-        self.session.host().spawn(self.clone().lock_for(reply, handle, opened, lock, user));
+        self.session.host().spawn(self.clone().lock_for(reply, handle, opened, lock, user, in_turn));
         outcome.await.unwrap_or(Err(Error::BadHandle))
-    }
-
-    /// Waits until nothing is in the way of `lock`, and does not take it.
-    pub async fn await_free(&self, handle: Handle, lock: &Lock, user: u32) -> Result<()> {
-        let opened = self.files.opened(handle)?;
-        while opened.file().locks.borrow().lost_in_the_way(lock).is_some() {
-            self.session.await_change_of_locks().await;
-        }
-        while !self.wait_once(opened.file(), lock, user).await? {}
-        Ok(())
     }
 
     pub async fn unlock(&self, handle: Handle, owner: LockOwner, range: Range<u64>) -> Result<()> {
@@ -174,6 +164,7 @@ impl Locks {
         opened: Rc<OpenFile>,
         lock: Lock,
         user: User,
+        in_turn: bool,
     ) {
         let file = opened.file();
         scopeguard::defer! {
@@ -185,7 +176,7 @@ impl Locks {
         if reply.is_canceled() {
             return;
         }
-        let taken = self.take_lock(handle, &opened, &lock, user).await;
+        let taken = self.take_lock(handle, &opened, &lock, user, in_turn).await;
         let (outcome, new) = match taken {
             Ok(new) if !self.session.note_change_of_locks(file) => (Err(Refusal::LocksFull.into()), new),
             Ok(new) => (self.check_one_machine(handle, &opened, &lock, new.is_empty()).await, new),
@@ -216,6 +207,7 @@ impl Locks {
         opened: &OpenFile,
         lock: &Lock,
         user: User,
+        in_turn: bool,
     ) -> Result<Vec<Range<u64>>> {
         let (file, ino) = (opened.file(), opened.file().ino);
         // Turning an exclusive lock into a shared one lets others read.
@@ -252,7 +244,8 @@ impl Locks {
                     .is_some_and(|it| it.within(&lock.range).any(|it| it.exclusive));
             let _noted = is_downgrade.then(|| self.note_less(file, lock.owner, |it| it.downgrade(lock)));
             let stamp = self.session.view().map().version;
-            let order = Order::new(ino.shard(), Change::Lock { ino, lock: lock.clone() }, Vec::new());
+            let order =
+                Order::new(ino.shard(), Change::Lock { ino, lock: lock.clone(), in_turn }, Vec::new());
             let done = self.session.submit(Order { only_under: Some(lease), ..order }).await.outcome?;
             let Done::Locked { displaced } = done else { continue };
             self.session.note_displaced(&displaced);

@@ -1,23 +1,33 @@
 //! Granting locks and taking them back. Only the log does either.
 
+use std::cell::Cell;
 use std::ops::Range;
 
 use larkfs_base::{Ino, LeaseId};
-use larkfs_meta::{Done, Lock, LockOwner, Redirect, Submit};
+use larkfs_meta::{Done, Lock, LockFamily, LockOwner, Redirect, Refusal, Submit};
 use larkfs_shard::{Draft, Obstacle, Receipt, State};
 
 use crate::{Failure, Manager};
 
 impl Manager {
-    pub(crate) async fn lock(&self, submit: &Submit, ino: Ino, lock: &Lock) -> Result<Receipt, Failure> {
+    pub(crate) async fn lock(
+        &self,
+        submit: &Submit,
+        ino: Ino,
+        lock: &Lock,
+        in_turn: bool,
+    ) -> Result<Receipt, Failure> {
         let lease = submit.lease;
-        let grant = |draft: &mut Draft<'_>| match self.is_reserved(draft.state(), ino, lease, lock) {
-            true => Err(Obstacle::Retry),
-            false => Ok(Ok(Done::Locked { displaced: draft.lock(ino, lease, lock)? })),
-        };
-        let locked = self.commit_once(submit, grant).await;
-        // A shared lock may have replaced an exclusive one.
-        locked.inspect(|_| self.unlocked.notify())
+        self.come_for_lock(ino, lease, lock, in_turn).await;
+        self.change_locks(submit, ino, lock.owner.family, Some(lock), |draft| {
+            if in_turn && self.lock_waits.is_kept_from(ino, lease, lock) {
+                return Err(Refusal::Locked.into());
+            } else if self.is_reserved(draft.state(), ino, lease, lock) {
+                return Err(Obstacle::Retry);
+            }
+            Ok(Done::Locked { displaced: draft.lock(ino, lease, lock)? })
+        })
+        .await
     }
 
     pub(crate) async fn unlock(
@@ -27,9 +37,11 @@ impl Manager {
         owner: LockOwner,
         range: &Range<u64>,
     ) -> Result<Receipt, Failure> {
-        let unlock =
-            |draft: &mut Draft<'_>| draft.unlock(ino, submit.lease, owner, range).map(|()| Done::Applied);
-        self.commit_here(submit, unlock).await.inspect(|_| self.unlocked.notify())
+        self.change_locks(submit, ino, owner.family, None, |draft| {
+            draft.unlock(ino, submit.lease, owner, range)?;
+            Ok(Done::Applied)
+        })
+        .await
     }
 
     pub(crate) async fn reclaim(
@@ -39,10 +51,31 @@ impl Manager {
         from: LeaseId,
         locks: &[Lock],
     ) -> Result<Receipt, Failure> {
-        self.commit_here(submit, |draft| {
-            draft.reclaim(ino, from, submit.lease, locks).map(|()| Done::Applied)
+        let family = locks.first().ok_or(Refusal::Invalid)?.owner.family;
+        self.change_locks(submit, ino, family, None, |draft| {
+            draft.reclaim(ino, from, submit.lease, locks)?;
+            Ok(Done::Applied)
         })
         .await
+    }
+
+    /// Commits `plan`, and tells those who wait for the file's locks.
+    async fn change_locks(
+        &self,
+        submit: &Submit,
+        ino: Ino,
+        family: LockFamily,
+        granted: Option<&Lock>,
+        plan: impl Fn(&mut Draft<'_>) -> Result<Done, Obstacle>,
+    ) -> Result<Receipt, Failure> {
+        let left = Cell::new(None);
+        let plan = |draft: &mut Draft<'_>| {
+            let done = plan(draft)?;
+            left.set(self.lock_waits.locks_left(draft.state(), ino, family));
+            Ok(Ok(done))
+        };
+        let proposed = || self.note_locks_left(left.take(), granted.map(|lock| (submit.lease, lock)));
+        self.commit_once_then(submit, plan, proposed).await
     }
 
     /// Whether `lock` would displace one that a restarting node may be about to take back.

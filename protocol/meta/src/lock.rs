@@ -3,7 +3,11 @@
 use std::ops::Range;
 use std::time::Duration;
 
+use larkfs_base::{Ino, LeaseId};
+use larkfs_host::rpc::{Method, Request, Service};
 use serde::{Deserialize, Serialize};
+
+use crate::Redirect;
 
 /// As on a local disk, the two families never conflict with each other.
 #[derive(Debug, Clone, Copy, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
@@ -29,6 +33,14 @@ pub struct Lock {
 }
 
 impl Lock {
+    /// Whether two owners could not hold both at once.
+    pub fn conflicts_with(&self, other: &Lock) -> bool {
+        self.owner.family == other.owner.family
+            && (self.exclusive || other.exclusive)
+            && self.range.start < other.range.end
+            && other.range.start < self.range.end
+    }
+
     /// Berkeley DB's programs share memory through a file of this name, and take no lock that would tell of them.
     pub const REGION_NAME: &[u8] = b"__db.001";
 
@@ -49,4 +61,19 @@ impl Lock {
         const PAUSES_MAX: usize = 200;
         std::iter::repeat_n(PAUSE, if is_creator { PAUSES_MAX } else { 0 })
     }
+}
+
+/// A program has stopped waiting for this lock, so the next need not wait for it to come. From level 9.
+#[derive(Debug, Clone, PartialEq, Serialize, Deserialize)]
+pub struct LeaveLine {
+    pub ino: Ino,
+    pub lease: LeaseId,
+    pub lock: Lock,
+    pub complaint: bool,
+}
+
+impl Request for LeaveLine {
+    const METHOD: Method = Method(Service::Manager, 60);
+    /// Whether a lock that is held is in its way. That is a hint, which no quorum has confirmed.
+    type Reply = Result<bool, Redirect>;
 }

@@ -1,10 +1,8 @@
 //! `fcntl` and `flock` locks. The kernel keeps none itself.
 
 use std::ops::Range;
-use std::pin::pin;
 use std::rc::Rc;
 
-use futures::future::{Either, select};
 use larkfs_fs::{Lock, LockOwner, Refusal};
 
 use crate::error::{Error, Result};
@@ -23,8 +21,7 @@ impl Vfs {
         Ok(())
     }
 
-    /// `SETLKW`. As on a local disk, a `signal` ends it only while another lock is in its way. Otherwise a program with a
-    /// fast timer would never get even a free lock.
+    /// `SETLKW`.
     pub async fn lock(
         &self,
         origin: Origin,
@@ -32,18 +29,13 @@ impl Vfs {
         lock: Lock,
         signal: impl Future<Output = ()>,
     ) -> Result<()> {
-        let (client, handle) = (self.client_of(origin), fh.handle());
-        let (account, mut signal) = (client.as_user(self.kernel.account(origin.uid)), pin!(signal));
-        loop {
-            match client.try_lock(handle, lock.clone()).await {
-                Err(LOCKED) => {}
-                Err(error) => return Err(error.into()),
-                Ok(()) => break,
-            }
-            match select(signal.as_mut(), pin!(account.await_free(handle, &lock))).await {
-                Either::Left(_) => return Err(Error::Interrupted),
-                Either::Right((waited, _)) => waited?,
-            }
+        match self
+            .client_of(origin)
+            .lock_unless(fh.handle(), lock, self.kernel.account(origin.uid), signal)
+            .await
+        {
+            Err(LOCKED) => return Err(Error::Interrupted),
+            locked => locked?,
         }
         self.await_true_sizes().await;
         Ok(())
