@@ -2,16 +2,17 @@
 
 use std::cell::Cell;
 use std::ops::Range;
+use std::rc::Rc;
 
 use larkfs_base::{Ino, LeaseId};
-use larkfs_meta::{Done, Lock, LockFamily, LockOwner, Redirect, Refusal, Submit};
+use larkfs_meta::{Done, Lock, LockFamily, LockOwner, Redirect, Refusal, Submit, Token, WriteMode};
 use larkfs_shard::{Draft, Obstacle, Receipt, State};
 
 use crate::{Failure, Manager};
 
 impl Manager {
     pub(crate) async fn lock(
-        &self,
+        self: &Rc<Self>,
         submit: &Submit,
         ino: Ino,
         lock: &Lock,
@@ -31,7 +32,7 @@ impl Manager {
     }
 
     pub(crate) async fn unlock(
-        &self,
+        self: &Rc<Self>,
         submit: &Submit,
         ino: Ino,
         owner: LockOwner,
@@ -45,7 +46,7 @@ impl Manager {
     }
 
     pub(crate) async fn reclaim(
-        &self,
+        self: &Rc<Self>,
         submit: &Submit,
         ino: Ino,
         from: LeaseId,
@@ -61,7 +62,7 @@ impl Manager {
 
     /// Commits `plan`, and tells those who wait for the file's locks.
     async fn change_locks(
-        &self,
+        self: &Rc<Self>,
         submit: &Submit,
         ino: Ino,
         family: LockFamily,
@@ -74,8 +75,26 @@ impl Manager {
             left.set(self.lock_waits.locks_left(draft.state(), ino, family));
             Ok(Ok(done))
         };
-        let proposed = || self.note_locks_left(left.take(), granted.map(|lock| (submit.lease, lock)));
+        let proposed = || {
+            self.note_locks_left(left.take(), granted.map(|lock| (submit.lease, lock)));
+            self.pass_file_on(ino, family, submit.lease);
+        };
         self.commit_once_then(submit, plan, proposed).await
+    }
+
+    /// A file that was written under its lock will be used by the next holder too. So what that would have to wait for is
+    /// recalled while it comes for the lock. Nothing waits for this.
+    fn pass_file_on(self: &Rc<Self>, ino: Ino, family: LockFamily, former: LeaseId) {
+        let Some((heir, lock)) = self.lock_waits.heir(ino, family) else { return };
+        if heir == former || self.write_tokens.writers(ino) != [(former, WriteMode::Write)] {
+            return;
+        }
+        let manager = self.clone();
+        self.spawn(async move { drop(manager.make_way_for_reader(ino, heir).await) });
+        if lock.exclusive {
+            let (manager, pages) = (self.clone(), vec![Token::Inode(ino), Token::Map(ino)]);
+            self.spawn(async move { manager.recall([(former, pages)].into()).await });
+        }
     }
 
     /// Whether `lock` would displace one that a restarting node may be about to take back.

@@ -13,6 +13,7 @@ mod held_back;
 mod holes;
 mod journals;
 mod loads;
+mod lock_crowds;
 mod long_waits;
 mod movers;
 mod names;

@@ -16,6 +16,7 @@ mod journals;
 mod kernel;
 mod kills;
 mod late_writes;
+mod lock_lines;
 mod locks;
 mod lost_writes;
 mod making_room;

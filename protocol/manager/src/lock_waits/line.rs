@@ -16,7 +16,7 @@ use std::time::Duration;
 
 use larkfs_base::{Instant, LeaseId};
 use larkfs_host::Signal;
-use larkfs_meta::Lock;
+use larkfs_meta::{Lock, LockFamily, LockOwner};
 
 use super::held::{Held, Owner};
 
@@ -195,6 +195,17 @@ impl Line {
         }
     }
 
+    pub fn is_holder(&self, lease: LeaseId) -> bool {
+        let first = LockOwner { family: LockFamily::Fcntl, id: 0 };
+        self.holders.range((lease, first)..).next().is_some_and(|it| it.0 == lease)
+    }
+
+    /// The first offer, if no lock is held.
+    pub fn heir(&self) -> Option<(LeaseId, Lock)> {
+        let place = &self.places[self.offers.keys().next().filter(|_| self.holders.is_empty())?];
+        Some((place.lease, place.lock.clone()))
+    }
+
     pub fn is_empty(&self) -> bool {
         self.places.is_empty()
     }
@@ -313,6 +324,7 @@ impl Line {
     /// The guard may be waiting for a holder, so it keeps nothing from any.
     fn is_guarded_from(&self, number: Number, lease: LeaseId, lock: &Lock) -> bool {
         self.guard.is_some_and(|guard| guard < number && self.places[&guard].excludes(lease, lock))
+            && !larkfs_base::planted("waiters-guard-nothing")
             && !self.holders.contains(&(lease, lock.owner))
     }
 }
