@@ -59,7 +59,7 @@ use crate::index::Index;
 pub use crate::keeping::{Keep, StopKeeping};
 pub use crate::limits::{admits_upkeep, garbage_covers_debts, room_for_upkeep, room_for_users};
 pub use crate::recover::OpenError;
-pub use crate::remind::Reminders;
+pub use crate::remind::{DELIVERY_TIME_MAX, Reminders};
 pub use crate::room::{MetadataReservation, Owed};
 pub use crate::serve::slot_of;
 

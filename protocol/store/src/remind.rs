@@ -16,6 +16,8 @@ use larkfs_stripe::Fragment;
 
 use crate::{Lacking, slot_of};
 
+/// So long after a save, its late fragment has reached its store, or its writer or its keeper has failed to bring it there.
+pub const DELIVERY_TIME_MAX: Duration = Duration::from_secs(25);
 const PENDING_MAX: usize = 65_536;
 const ANSWER_TIME_MAX: Duration = Duration::from_secs(2);
 const RETRY_PAUSE: Duration = Duration::from_millis(250);

@@ -5,6 +5,7 @@ use std::time::Duration;
 use larkfs_base::{Level, MIB, Segment, ShardId};
 use larkfs_host::Class;
 use larkfs_log::Seniority;
+use larkfs_repair::Stage;
 use larkfs_store::{Keep, StopKeeping};
 use larkfs_stripe::Fragment;
 
@@ -158,4 +159,107 @@ fn no_store_is_asked_to_keep_a_fragment_before_level_8() {
     rig.nodes[2].computer.set_disk_latency(Duration::from_millis(60));
     let (_, late) = save_beside(&rig, 2);
     assert_eq!((holders(&rig, late), sent_elsewhere(&rig)), (vec![2], 0));
+}
+
+fn settled_rig() -> Rig {
+    let mut rig = rig_at(Level(8));
+    rig.run_for(seconds(10));
+    assert!(rig.is_settled());
+    rig
+}
+
+/// N696. Store 2 takes 15 s for each job of its disk. Returns the fragment that it has yet to get, and the keeper of that.
+fn keep_for_a_slow_store() -> (Rig, Fragment, usize) {
+    let rig = settled_rig();
+    rig.nodes[2].computer.steady_disk();
+    rig.nodes[2].computer.set_disk_latency(seconds(15));
+    let (_, late) = save_beside(&rig, 2);
+    let [keeper] = holders(&rig, late)[..] else { panic!("it is not on one disk") };
+    assert!(keeper != 2 && keeper != WRITER);
+    (rig, late, keeper)
+}
+
+/// Runs until the fragment's store has it. At each moment, `check` is told whether status would say `ok`.
+fn deliver(rig: &mut Rig, late: Fragment, check: impl Fn(&Rig, bool)) {
+    let deadline = rig.world.now() + seconds(300);
+    while !rig.nodes[rig.owner(late)].store.has(late) {
+        check(rig, rig.is_settled());
+        rig.run_for(Duration::from_millis(10));
+        assert!(rig.world.now() < deadline, "it has never come");
+    }
+}
+
+#[test]
+fn a_fragment_that_is_kept_for_a_slow_store_does_not_count_as_missing() {
+    let (mut rig, late, _) = keep_for_a_slow_store();
+    deliver(&mut rig, late, |_, is_ok| assert!(is_ok));
+    assert_eq!(count(&rig, "log_stripes_saved_short"), 0);
+}
+
+#[test]
+fn it_counts_from_the_moment_that_its_keeper_or_its_writer_has_gone() {
+    for (loses_keeper, loses_writer) in [(true, false), (false, true), (true, true)] {
+        for delay in [seconds(1), seconds(7)] {
+            let (mut rig, late, keeper) = keep_for_a_slow_store();
+            rig.run_for(delay);
+            let victims = [(loses_keeper, keeper), (loses_writer, WRITER)];
+            victims.into_iter().filter(|it| it.0).for_each(|it| rig.switch_off(it.1));
+            rig.run_for(Duration::from_millis(10));
+            deliver(&mut rig, late, |_, is_ok| assert!(!is_ok, "{victims:?} after {delay:?}"));
+        }
+    }
+}
+
+/// Its put is lost with a connection, and its store is then out of the keeper's reach.
+fn strand_with_its_keeper() -> (Rig, Fragment, usize) {
+    let mut rig = settled_rig();
+    rig.world.isolate(&rig.nodes[2].computer);
+    let (_, late) = save_beside(&rig, 2);
+    let keeper = holders(&rig, late)[0];
+    rig.run_for(seconds(1));
+    rig.world.reset_connection(&rig.nodes[WRITER].computer, &rig.nodes[2].computer);
+    rig.world.heal();
+    rig.world.cut(&rig.nodes[keeper].computer, &rig.nodes[2].computer);
+    (rig, late, keeper)
+}
+
+#[test]
+fn a_fragment_that_its_keeper_cannot_hand_in_is_rebuilt() {
+    let (mut rig, late, _) = strand_with_its_keeper();
+    rig.run_for(seconds(15));
+    assert!(rig.is_settled());
+    assert!(!rig.nodes[2].store.has(late));
+    rig.run_for(seconds(25));
+    assert!(rig.nodes[2].store.has(late));
+}
+
+#[test]
+fn and_at_once_if_that_keeper_dies() {
+    let (mut rig, late, keeper) = strand_with_its_keeper();
+    rig.run_for(seconds(10));
+    rig.switch_off(keeper);
+    rig.run_for(seconds(1));
+    assert_eq!(holders(&rig, late).iter().filter(|&&it| it == 2).count(), 1);
+}
+
+/// The writer's link is so slow that its fragments arrive many seconds apart.
+#[test]
+fn a_save_that_is_under_way_counts_for_nothing_however_long_it_takes() {
+    let mut rig = settled_rig();
+    for node in &rig.nodes {
+        node.repair.ask_shards_by(|segments| {
+            Box::pin(std::future::ready(segments.into_iter().map(|it| (it, Stage::Uncommitted)).collect()))
+        });
+    }
+    rig.nodes[WRITER].computer.set_link_rate(Some(1_500_000));
+    let log = rig.nodes[WRITER].log.clone();
+    let saved = rig.nodes[WRITER].computer.spawn(async move {
+        log.save(ShardId(0), contents(8 * MIB).into(), Class::Save, &Seniority::default()).await.unwrap();
+    });
+    let began = rig.world.now();
+    while !saved.is_ready() {
+        assert!(rig.is_settled(), "after {:?}", rig.world.now() - began);
+        rig.run_for(Duration::from_millis(10));
+    }
+    assert!(rig.world.now() - began > seconds(40));
 }

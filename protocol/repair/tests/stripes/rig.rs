@@ -19,6 +19,7 @@ pub struct Node {
     pub computer: Computer,
     pub view: View,
     pub store: Store,
+    pub repair: Repair,
     pub log: Log,
 }
 
@@ -200,8 +201,8 @@ fn boot(computer: Computer, map: &ClusterMap) -> Node {
     let capacity_bytes = map.members[&me].capacity_bytes;
     computer.clone().run(async move {
         let store = Store::open(&view, capacity_bytes).await.unwrap();
-        Repair::start(&view, &store, seconds(600));
+        let repair = Repair::start(&view, &store, seconds(600));
         let log = Log::start(&view);
-        Node { computer, log, view, store }
+        Node { computer, log, view, store, repair }
     })
 }
