@@ -60,7 +60,14 @@ fn cost_of_turn(machines: usize, turns_each: usize, family: LockFamily) -> Cost 
 }
 
 #[test]
-fn measure() {
-    let n: usize = std::env::var("N").unwrap().parse().unwrap();
-    println!("{:?}", cost_of_turn(n, (100 / n).max(2), LockFamily::Flock));
+fn a_turn_costs_no_more_in_a_crowd_ten_times_as_large() {
+    for family in [LockFamily::Flock, LockFamily::Fcntl] {
+        let [few, many] = [10, 100].map(|machines| cost_of_turn(machines, 2, family));
+        println!("{few:?}, {many:?}");
+        // The first refusal, the lock, the mark, the save, the unlock and the end of the mark.
+        assert!(many.entries <= few.entries + 0.5 && many.entries <= 6.0, "{few:?}, {many:?}");
+        // Each opener answers a notice with one question.
+        assert!(many.requests - many.recalls <= 12.0, "{many:?}");
+        assert!(many.time < Duration::from_millis(28), "{many:?}");
+    }
 }

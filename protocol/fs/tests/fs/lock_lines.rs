@@ -10,7 +10,7 @@ use larkfs_base::{Bytes, Ino, MIB};
 use larkfs_fs::{Access, Handle, Lock, LockFamily, LockOwner, Refusal, Result};
 use larkfs_world::{Outcome, Weather, World};
 
-use crate::cluster::{Shorthand, Workstation, cluster_with_stores, manager_and_others, time_of};
+use crate::cluster::{Workstation, cluster_with_stores, manager_and_others, time_of};
 
 const STORES: usize = 5;
 const FAMILIES: [LockFamily; 2] = [LockFamily::Flock, LockFamily::Fcntl];
