@@ -3,8 +3,9 @@
 use std::collections::{BTreeMap, BTreeSet};
 use std::net::SocketAddr;
 
-use larkfs_base::{NodeId, ShardId};
-use larkfs_map::{ClusterMap, Readability, Space, Standing, Verification};
+use larkfs_base::codec::Since;
+use larkfs_base::{Ino, NodeId, ShardId};
+use larkfs_map::{ClusterMap, Readability, Space, Standing, Standstill, Verification};
 use serde::{Deserialize, Serialize};
 
 use crate::calls::Filed;
@@ -12,6 +13,7 @@ use crate::chair::reported_verification;
 use crate::placement::{NODES_MIN, missed, voter_count, working_count, zones};
 
 const NODES_NAMED_MAX: usize = 10;
+const STANDSTILLS_NAMED_MAX: usize = 5;
 
 /// From best to worst.
 #[derive(Debug, Clone, Copy, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
@@ -44,6 +46,9 @@ pub struct Health {
     pub is_redundant: bool,
     /// False while the managers are finding out whether data was lost.
     pub is_verified: bool,
+    /// On how many machines a call has stood still. No verdict says that, since they all speak of the data.
+    #[serde(with = "Since::<9>")]
+    pub nodes_standing_still: u32,
 }
 
 /// What the nodes' reports say of the work that the map has given them.
@@ -66,6 +71,8 @@ pub struct Progress {
     nodes_squeezed: Vec<NodeId>,
     nodes_with_missing_shards: Vec<NodeId>,
     nodes_with_other_history: Vec<NodeId>,
+    /// For each file, the longest wait in seconds, and the nodes whose oldest call is on it.
+    standstills: BTreeMap<Option<Ino>, (u64, Vec<NodeId>)>,
     /// By the latest reports, however old their maps.
     pub shards_unmanaged: usize,
     pub are_shards_managed: bool,
@@ -107,6 +114,7 @@ impl Progress {
             nodes_squeezed: Vec::new(),
             nodes_with_missing_shards: Vec::new(),
             nodes_with_other_history: Vec::new(),
+            standstills: BTreeMap::new(),
             shards_unmanaged: shards_unmanaged(map, reports),
             are_shards_managed: true,
             are_shards_settled: true,
@@ -126,6 +134,11 @@ impl Progress {
             }
             progress.nodes_with_missing_shards.extend(report.has_missing_shard.then_some(node));
             progress.nodes_with_other_history.extend(report.keeps_other_history.then_some(node));
+            if let Some(Standstill { ino, seconds }) = report.standstill {
+                let (longest, nodes) = progress.standstills.entry(ino).or_default();
+                *longest = seconds.max(*longest);
+                nodes.push(*node);
+            }
             progress.nodes_lagging.extend(report.lagging_replica.map(|(_, node)| node));
             let far_end = report.bad_path.filter(|&peer| map.is_up(peer));
             progress.bad_paths.extend(far_end.map(|peer| (peer.min(*node), peer.max(*node))));
@@ -313,7 +326,27 @@ impl Health {
                           counts while a snapshot has it, or a machine may have it open";
             health.concerns.push(format!("files whose loss was accepted are still there: {advice}"));
         }
+        health.note_standstills(map, progress);
         health
+    }
+
+    /// Files go by their numbers, since anybody may ask for status, and names are their users' own.
+    fn note_standstills(&mut self, map: &ClusterMap, progress: &Progress) {
+        let mut files = Vec::from_iter(&progress.standstills);
+        self.nodes_standing_still = files.iter().map(|(_, (_, nodes))| nodes.len() as u32).sum();
+        files.sort_by_key(|(_, (seconds, nodes))| std::cmp::Reverse((nodes.len(), *seconds)));
+        for (ino, (seconds, nodes)) in files.iter().take(STANDSTILLS_NAMED_MAX) {
+            let what = ino.map_or("after an absence".into(), |ino| format!("on inode {}", ino.number()));
+            let (count, nodes) = (nodes.len(), names(map, nodes));
+            self.concerns.push(format!(
+                "calls {what} have stood still for up to {seconds} s, on {count} of the machines: {nodes}"
+            ));
+        }
+        if let more @ 1.. = files.len().saturating_sub(STANDSTILLS_NAMED_MAX) {
+            self.concerns.push(format!(
+                "calls on {more} more files have stood still, which their machines' logs name"
+            ));
+        }
     }
 
     pub(crate) fn note_readability(&mut self, map: &ClusterMap, readability: Readability) {
@@ -344,8 +377,13 @@ impl Health {
 
     /// As much as the map alone shows.
     pub(crate) fn of_map(map: &ClusterMap) -> Health {
-        let mut health =
-            Health { verdict: Verdict::Ok, concerns: Vec::new(), is_redundant: true, is_verified: true };
+        let mut health = Health {
+            verdict: Verdict::Ok,
+            concerns: Vec::new(),
+            is_redundant: true,
+            is_verified: true,
+            nodes_standing_still: 0,
+        };
         if map.shards.is_empty() || map.groups.is_empty() {
             let joined = map.stores().count();
             let but_caches = if joined < map.members.len() { " that are not caches" } else { "" };
@@ -449,8 +487,37 @@ pub(crate) fn names(map: &ClusterMap, nodes: &[NodeId]) -> String {
 
 #[cfg(test)]
 mod tests {
+    use larkfs_map::Report;
+
     use super::*;
     use crate::placement::tests::{cluster_of, settled};
+
+    #[test]
+    fn standstills_are_named_by_file_and_change_no_verdict() {
+        let map = settled(cluster_of(20));
+        let health_with = |standstill: fn(u64) -> Option<Standstill>| {
+            let filed = |node: NodeId| Filed {
+                report: Report { standstill: standstill(node.0.into()), ..Report::default() },
+                map_version: map.version,
+            };
+            let reports = map.members.keys().map(|&node| (node, filed(node))).collect();
+            Health::of(&map, &Progress::of(&map, &reports, 0, true, Vec::new()))
+        };
+        let calm = health_with(|_| None);
+        let stuck =
+            health_with(|node| Some(Standstill { ino: Some(Ino::from_number(node.min(8))), seconds: node }));
+        assert_eq!((stuck.verdict, stuck.is_redundant), (calm.verdict, calm.is_redundant));
+        assert_eq!((calm.nodes_standing_still, stuck.nodes_standing_still), (0, 20));
+        let told = &stuck.concerns[calm.concerns.len()..];
+        assert!(
+            told[0].starts_with("calls on inode 8 have stood still for up to 20 s, on 13 of"),
+            "{told:?}"
+        );
+        assert!(
+            told[1].starts_with("calls on inode 7 ") && told[5].starts_with("calls on 3 more"),
+            "{told:?}"
+        );
+    }
 
     #[test]
     fn five_nodes_are_not_redundant_while_one_of_them_is_given_no_duties() {

@@ -1,7 +1,7 @@
 //! Soft state that rides on lease renewals. It is always a little old.
 
 use larkfs_base::codec::Since;
-use larkfs_base::{NodeId, ShardId};
+use larkfs_base::{Ino, NodeId, ShardId};
 use serde::{Deserialize, Serialize};
 
 use crate::{HistorySpace, Readability, Standing};
@@ -49,6 +49,16 @@ pub struct Report {
     /// Set while a save waits for room that the history has beyond its reserve.
     #[serde(with = "Since::<9>")]
     pub is_save_waiting: bool,
+    #[serde(with = "Since::<9>")]
+    pub standstill: Option<Standstill>,
+}
+
+/// The call that has waited longest on a node, once that is long.
+#[derive(Debug, Clone, Copy, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Standstill {
+    /// `None` if the whole mount is catching up after a lapse.
+    pub ino: Option<Ino>,
+    pub seconds: u64,
 }
 
 /// How far a store's writes have got, by the numbers of its batches. A store that opens with fewer batches than it

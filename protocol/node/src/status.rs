@@ -21,6 +21,9 @@ pub struct Status {
     pub caches_off: usize,
     /// Nodes that are down, and that nothing depends on because all that they held has been rebuilt elsewhere.
     pub nodes_replaced: usize,
+    /// Machines on which a call has waited for ten seconds, other than for a lock. The `concerns` name them.
+    #[serde(default)]
+    pub nodes_standing_still: u32,
     /// How many nodes may fail at once with every file still usable. Only a cluster that is `ok` knows.
     pub failures_tolerated: Option<usize>,
     pub cluster: String,
@@ -112,6 +115,7 @@ impl Status {
             caches_up,
             caches_off,
             nodes_replaced,
+            nodes_standing_still: health.nodes_standing_still,
             failures_tolerated: (health.verdict == Verdict::Ok).then(|| map.failures_tolerated()),
             cluster: map.cluster.to_string(),
             node: view.me(),

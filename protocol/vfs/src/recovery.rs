@@ -56,7 +56,9 @@ impl Vfs {
             self.await_writers_growth(&pages, *self.kernel_sizes(vnode).start()).await;
             pages.caught_up_at_lapse.set(lapse);
         };
+        let waiting = self.note_waiting(None);
         stream::iter(behind).for_each_concurrent(SETTLINGS_AT_ONCE_MAX, catch_up).await;
+        drop(waiting);
         self.host.meters().add("mount_recoveries", 1);
         if !self.recovery.outgrown.borrow().is_empty() {
             self.host.sleep(GRACE).await;

@@ -13,6 +13,7 @@ pub fn render(readings: &Readings, status: Option<&Status>) -> String {
             ("cluster_nodes", status.nodes as u64),
             ("cluster_nodes_up", status.nodes_up as u64),
             ("cluster_nodes_replaced", status.nodes_replaced as u64),
+            ("cluster_nodes_standing_still", u64::from(status.nodes_standing_still)),
             ("cluster_caches_up", status.caches_up as u64),
             ("cluster_caches_off", status.caches_off as u64),
             ("cluster_capacity_bytes", status.capacity_bytes),
