@@ -1955,6 +1955,11 @@ Other changes refuse more, with a clear error: `touch -d` no longer accepts a ma
 | N842, N845, and the `mixed` forms of `full_disks_keep_the_history.py` | Their old nodes are of 40c8c4e3, as their texts say. `mixed-versions` had given them 0b44131a. | To be checked. |
 | The scripts of N843, N854, N607, N663 and N723 | They gain forms and further demands. N843's accepts only two outcomes. | To be checked. |
 
+## A count of elections that rested on its seed
+| Test | Change | Verdict |
+|---|---|---|
+| `elections_die_down_although_all_connections_stay_slow` | It allowed six elections with seed 16, and counted seven after N696's fix, which changes what the stores send meanwhile. Seeds 10 to 39 give 2 to 9 with that fix and without it. Their means are 5.3 and 5.2, and nine and five of them are over six. The limit is still six, for the mean of those 30 seeds. | To be checked. |
+
 ## An eviction by the host
 | Test | Change | Verdict |
 |---|---|---|
