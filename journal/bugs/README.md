@@ -483,11 +483,11 @@ The *first audit of the code* is the [hostile reading of `d214d2e`](../open-bugs
 - [N666](N666-a-pause-with-many-locks.md): After a pause with 5,000 locks, saves wait for a minute.
 - [N668](N668-a-restart-loses-a-lock.md): A restart gives 0, and has lost another user's lock.
 - [N669](N669-many-mappings-hang-a-machine.md): Stores in 7,000 mapped files and a pause hang the machine.
-- [N692](N692-an-unlock-wakes-every-waiter.md): A contested lock passes five times a second.
+- [N692](N692-an-unlock-wakes-every-waiter.md): A contested lock passed five times a second.
 - [N693, N695](N693-N695-a-save-in-place-is-sliced.md): Readers cut a save in place into slices of 5 ms.
 - [N694](N694-listing-a-busy-directory.md): Listing a busy directory is slow, and holds its writers up.
 - [N940](N940-status-hid-standstills.md): Status said only `ok` while calls stood still for minutes.
-- [N696](N696-status-is-degraded-under-load.md): Status says `degraded` under plain load.
+- [N696](N696-status-is-degraded-under-load.md): Status said `degraded` under plain load.
 - [N700](N700-children-count-as-mappings.md): A reader's children hold up a later save.
 - [N702, N834](N702-N834-a-write-walked-all-handles.md): Each cached write walked all open handles.
 - [N730](N730-the-last-release-could-not-be-upgraded.md): The last release could not be upgraded.
