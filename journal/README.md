@@ -153,6 +153,7 @@ Its code has been deleted. These entries still say much about Linux.
 - [inode-lock.md](inode-lock.md): Who waits for a file's inode lock, and four rules that end the circles which timers used to break.
 - [crowded-logs.md](crowded-logs.md): Hundreds of machines on one log share their commits and their notices.
 - [sigbus.md](sigbus.md): No program learns of a size before its kernel has it, and a truncation gives way to calls that are under way.
+- [turns-at-a-file.md](turns-at-a-file.md): A writer that is at work keeps its token from readers, so that a save in place costs one handover.
 - [resizing-in-turn.md](resizing-in-turn.md): Truncations stand in line, so that none overtakes another machine's call.
 - [ends-in-the-model.md](ends-in-the-model.md): Why the model of Linux had missed the wrong answers near a file's end, and how it was made to find them.
 - [shared-logs.md](shared-logs.md): Reads of a shared log ended within a record. We guessed at one cause, and there were three.

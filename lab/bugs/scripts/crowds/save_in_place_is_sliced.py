@@ -1,12 +1,14 @@
 """N693: a scene is saved over its old bytes, or with `emptied` after `O_TRUNC`, while other machines keep reading it.
 
 N695, with `mapped`: they have it mapped, and keep loading from it.
-It shows if a save has to get its token more than three times. With `control` they read another scene.
+N452, with `small`: it has 64 KB, and is written in small calls.
+It shows if most saves have to get their token more than twice. With `control` they read another scene.
 """
 
 import mmap
 import os
 import random
+import statistics
 import sys
 import time
 from functools import cache
@@ -16,20 +18,22 @@ from common import say
 from load import Crowd, counted, judge, require, shared_directory
 from mounts import IS_CONTROL
 
-READERS, MAPS = 4, "mapped" in sys.argv
-BLOCK, BLOCKS = random.randbytes(4096 if MAPS else 64 << 10), 1024 if MAPS else 256
+READERS, SAVES, MAPS = 4, 7, "mapped" in sys.argv
+BLOCK_BYTES, BLOCKS = (64, 1024) if "small" in sys.argv else (4096, 1024) if MAPS else (64 << 10, 256)
+BLOCK = random.randbytes(BLOCK_BYTES)
 
 
 def save(path, flags=0):
-    began, file = time.monotonic(), os.open(path, os.O_RDWR | os.O_CREAT | flags)
-    for _ in range(BLOCKS):
+    file = os.open(path, os.O_RDWR | os.O_CREAT | flags)
+    for number in range(BLOCKS):
         os.write(file, BLOCK)
+        # Even on a fast host, it then lasts long enough for the readers to come back several times.
+        time.sleep(0.01 * (number % (BLOCKS // 16) == 0))
     os.close(file)
-    return time.monotonic() - began
 
 
 def read(path):
-    time.sleep(random.expovariate(5))
+    time.sleep(random.expovariate(25))
     Path(path).read_bytes()
 
 
@@ -46,17 +50,17 @@ def load(path):
 
 def case(cluster):
     here, *others = shared_directory(cluster, "shot")
-    alone = min(save(f"{here}/{name}") for name in ("scene", "other"))
+    save(f"{here}/scene"), save(f"{here}/other")
     crowd = Crowd(load if MAPS else read, [f"{it}/{'other' if IS_CONTROL else 'scene'}" for it in others])
-    counts, times, end = counted(cluster, "manager_write_tokens", "manager_recalls"), [], time.monotonic() + 5
-    while time.monotonic() < end:
-        time.sleep(0.5)
-        times.append(save(f"{here}/scene", os.O_TRUNC * ("emptied" in sys.argv)))
-    tokens, recalls = (count / len(times) for count in counts())
-    require(crowd.end(5)[0], "no reader has read anything")
-    say(f"a save takes {alone:.2f} s alone, and now up to {max(times):.2f} s;",
-        f"each took {tokens:.1f} tokens and {recalls:.0f} recalls")
-    return tokens > 3
+    require(cluster.wait(lambda: crowd.record.stat().st_size, 60), "no reader has read anything")
+    tokens = []
+    for _ in range(SAVES):
+        counts = counted(cluster, "manager_write_tokens")
+        save(f"{here}/scene", os.O_TRUNC * ("emptied" in sys.argv))
+        tokens += counts()
+    crowd.end(5)
+    say(f"the saves got their tokens {tokens} times")
+    return statistics.median(tokens) > 2
 
 
 judge(case, 1 + READERS)

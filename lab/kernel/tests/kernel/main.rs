@@ -28,6 +28,7 @@ mod remnants;
 mod resizers;
 mod retirements;
 mod rights;
+mod saves_in_place;
 mod settling;
 mod steps;
 mod strays;

@@ -67,6 +67,8 @@ impl Reader {
             opened.check()?;
         }
         self.session.acquire_map(file).await?;
+        file.turns.begin_fill();
+        scopeguard::defer!(file.turns.end_fill(self.session.host().now()));
         // Every mapping of the file shows these pages, whoever has asked for them.
         for opened in self.files.handles_of(file) {
             self.check_snapshot(&opened).await?;

@@ -1,6 +1,6 @@
-# N693 and N695: readers cut a save in place into slices of 5 ms
+# N693, N695 and N452: readers cut a save in place into slices of 5 ms
 
-Found by an independent run of 600 nodes with uneven traffic, at 40c8c4e3. **It is open.** It is probably the cause of N452.
+Found by an independent run of 600 nodes with uneven traffic, at 40c8c4e3. N452 is the same for 64 KB in small calls, which took 10 s on overloaded processors.
 
 **How it shows.** A scene of 50 MB that renders were reading took 21 s to save over its old bytes, and 37 s with `O_TRUNC`, against about 1 s by `rename`. Its readers waited as long (N693). A texture of 4 MB that 400 machines had mapped took 3.5 to 4.9 s, and up to 32 s beside other load (N695).
 
@@ -16,7 +16,9 @@ The figures below are of real nodes on eight shared cores, with one run for each
 **Cause.** Any `open` for reading, and any page fault, recalls the Write token. The writer keeps it for 5 ms (`fs/session/file_tokens.rs`), and then stores a short stripe and commits. Its next `write` recalls every reader, and waits for the slowest, whose fill may hold it up for 250 ms. Each reader drops its pages, and asks again at once.
 So a save costs a commit and two rounds of recalls for each 5 ms that it spends in `write`. The peak's benchmark cannot show that, since its renders read only scenes that are renamed into place.
 
-**Proposed cure.** Three were tried in a prototype, which was not committed. None changes a message or a record.
+**Fix.** A writer that is at work has a turn, and keeps its token from readers until it saves or rests. [turns-at-a-file.md](../turns-at-a-file.md) has the design, its figures and its costs.
+
+**Earlier tries.** Three were tried in a prototype, which was not committed. None changes a message or a record.
 
 | Part | What it does |
 |---|---|
@@ -37,4 +39,4 @@ The turn should come first, since it keeps every promise. Its price is that an `
 Reading beside would end the family, but an `open` would no longer have the file saved, so a render would find a scene empty during a save with `O_TRUNC`. It also failed five tests of the model of Linux, and hung a sixth, none of which was traced. By reasoning, the best end is reading beside, with a turn after an emptying.
 No part ran on over 32 nodes, through a fault on real nodes, or in the simulator's seeds. A save in place must still wait once for the slowest machine that has its pages.
 
-**Tests.** The three cases of `save_in_place_is_sliced.py`, which count the handovers.
+**Tests.** `saves_in_place` in the model of Linux counts tokens, commits and recalls beside 4 and 40 readers. The four cases of `save_in_place_is_sliced.py` count the handovers on real nodes: 16 to 28 for each save before, and 1 now.
