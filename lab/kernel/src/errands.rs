@@ -11,7 +11,7 @@ use larkfs_base::{Bytes, Ino, Instant};
 use larkfs_fs::{Attr, Caller, Capability, Lineage, Name};
 use larkfs_vfs::{
     Abilities, AttrChange, ErrandId, Fh, Finished, Kernel, KernelCopy, Lookup, OpenReply, Origin,
-    Protections, RenameMode, SystemCall, Vnode,
+    Protections, RenameMode, SystemCall, UsedPages, Vnode,
 };
 
 use crate::files::File;
@@ -148,6 +148,37 @@ impl Kernel for Linux {
         self.run_on_open(vnode, async move |_, inode| {
             inode.pages.evict(bytes.start.div_ceil(PAGE_BYTES)..bytes.end / PAGE_BYTES);
             inode.pages.get(bytes.start / PAGE_BYTES).is_none_or(|page| !page.is_filled.get())
+        })
+    }
+
+    fn evict_unused(&self, vnode: Vnode) -> Finished<Option<UsedPages>> {
+        self.run_on_open(vnode, async move |thread, inode| {
+            inode.pages.evict(0..u64::MAX);
+            let filled = inode.pages.ranges(true);
+            let (starts, ends) = (filled.iter().map(|it| it.end), filled.iter().map(|it| it.start));
+            let rest =
+                [0].into_iter().chain(starts).zip(ends.chain([u64::MAX])).map(|(start, end)| start..end);
+            let perhaps_unfilled = match thread.linux.settings.is_recent {
+                true => inode.pages.ranges(false),
+                false => rest.filter(|it| !it.is_empty()).collect(),
+            };
+            Some(UsedPages { filled, perhaps_unfilled })
+        })
+    }
+
+    fn checksums(&self, vnode: Vnode, bytes: Vec<Range<u64>>) -> Finished<Option<Vec<(u64, u32)>>> {
+        self.run_on_open(vnode, async move |_, inode| {
+            let checksum = |offset| {
+                let page = inode.pages.get(offset / PAGE_BYTES).filter(|it| it.is_filled.get())?;
+                Some((offset, crc_fast::crc32_iscsi(&page.bytes(0..PAGE_BYTES))))
+            };
+            Some(
+                bytes
+                    .into_iter()
+                    .flat_map(|it| it.step_by(PAGE_BYTES as usize))
+                    .filter_map(checksum)
+                    .collect(),
+            )
         })
     }
 

@@ -273,6 +273,14 @@ impl File {
         Ok(())
     }
 
+    /// A direct read of another file into one page of the mapping. That is pinned while `device` puts bytes at its start.
+    pub async fn take_direct_input(&self, index: u64, device: impl AsyncFnOnce(&dyn Fn(&[u8]))) {
+        self.store(index * PAGE_BYTES, &[]).await.expect("nothing is stored");
+        let page = self.map(&self.begin().0, index, true).await.expect("the page can be pinned");
+        device(&|data| page.put(0, data)).await;
+        page.is_dirty.set(true);
+    }
+
     /// Has the node drop the file's unsaved writes, as if it had lost a write-back.
     pub fn fence(&self) {
         let vnode = self.opened.inode.vnode;

@@ -139,6 +139,13 @@ impl PageCache {
         });
     }
 
+    /// The bytes of each page that is filled, or of each that is not.
+    pub fn ranges(&self, are_filled: bool) -> Vec<Range<u64>> {
+        let pages = self.pages.borrow();
+        let chosen = pages.iter().filter(|(_, page)| page.is_filled.get() == are_filled);
+        chosen.map(|(index, _)| index * PAGE_BYTES..(index + 1) * PAGE_BYTES).collect()
+    }
+
     pub fn has_copy(&self, bytes: &Range<u64>) -> bool {
         self.copies.borrow().iter().any(|it| indices(bytes).contains(it))
     }

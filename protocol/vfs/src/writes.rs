@@ -40,6 +40,7 @@ mod remnants;
 mod shares;
 mod stores;
 mod strays;
+mod surveys;
 mod witnesses;
 
 use std::cell::{Cell, RefCell};

@@ -2,27 +2,14 @@
 killed. No node fails, and nobody uses direct I/O. No store may be dropped. `control` lets those programs end."""
 import os
 import random
-import signal
 import time
 
 from common import say
 from kernel_cases import PAGE, Map, contents, in_child, save
-from mounts import IS_CONTROL, attempt, judge
+from mounts import attempt, judge
+from strangers import keep_killing_strangers
 
 SIZE, SECONDS, JOBS = 32 * PAGE, 8, 4
-
-
-def run_and_kill_others(mount):
-    def other(until):
-        while time.time() < until:
-            os.statvfs(mount)
-
-    while True:
-        others = [in_child(lambda: other(time.time() + (0.02 if IS_CONTROL else 9))) for _ in range(4)]
-        time.sleep(0.02)
-        IS_CONTROL or [os.kill(it, signal.SIGKILL) for it in others]
-        [os.waitpid(it, 0) for it in others]
-        time.sleep(0.03)
 
 
 def job(here, there, failed):
@@ -41,7 +28,7 @@ def job(here, there, failed):
 def case(cluster):
     (here, there, _), failed = cluster.mounts, cluster.home / "failed"
     jobs = [in_child(lambda it=it: job(f"{here}/{it}", f"{there}/{it}", failed)) for it in range(JOBS)]
-    in_child(lambda: run_and_kill_others(here))
+    keep_killing_strangers(here, 0.03)
     signals = [it for it in (os.waitpid(it, 0)[1] & 127 for it in jobs) if it]
     say("signals:", signals, "purges:", cluster.meters(0).get("mount_purges_total", 0))
     say("false alarms of direct input:", (cluster.home / "0.log").read_text().count("a direct read has gone"))

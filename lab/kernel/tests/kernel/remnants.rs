@@ -170,3 +170,23 @@ fn a_file_that_has_had_no_cached_write_keeps_its_pages() {
     world.run_for(WHILE);
     assert_eq!(here.computer.host().meters().count("mount_purges"), 1);
 }
+
+/// The kill is in the file's second page, and the first is pinned meanwhile.
+#[test]
+fn direct_input_into_a_mapping_outlasts_a_purge() {
+    for (is_recent, is_cleaned) in [(false, false), (false, true), (true, false), (true, true)] {
+        let [mapped, saved] = with_mapped_page(is_recent, async move |it| {
+            let input = async |land: &dyn Fn(&[u8])| {
+                if is_cleaned {
+                    it.fsync().await.unwrap();
+                }
+                land(&[1; PAGE / 2]);
+                it.write_and_be_killed(PAGE as u64 + KILLED_AT, vec![7]).await;
+                assert_eq!(it.read(PAGE as u64 + KILLED_AT, 1).await, Ok(vec![9]));
+                land(&[1; PAGE])
+            };
+            it.take_direct_input(0, input).await
+        });
+        assert!(mapped == [1; PAGE] && saved == mapped);
+    }
+}

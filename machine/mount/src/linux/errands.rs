@@ -6,6 +6,7 @@
 //! node's threads passes their results on.
 
 use std::collections::BTreeMap;
+use std::io::{PipeReader, Read};
 use std::os::fd::{AsRawFd, BorrowedFd, IntoRawFd, OwnedFd, RawFd};
 use std::sync::atomic::{AtomicU32, Ordering};
 use std::sync::{Arc, Condvar, Mutex, MutexGuard, OnceLock, PoisonError, mpsc};
@@ -128,6 +129,18 @@ impl Errands {
 
     /// Only an errand may call this. Without a prober they all end, and so does the node.
     pub(super) fn probe(&self, file: BorrowedFd, offset: u64, question: Question) -> io::Result<bool> {
+        let mut answer = [0];
+        self.ask_prober(file, offset, question)?.read_exact(&mut answer)?;
+        Ok(answer[0] & 1 == 1)
+    }
+
+    /// The same, for a long answer.
+    pub(super) fn ask_prober(
+        &self,
+        file: BorrowedFd,
+        offset: u64,
+        question: Question,
+    ) -> io::Result<PipeReader> {
         let answer = prober::ask(own_descriptor(*self.0.prober.wait()), file, offset, question);
         if answer.as_ref().is_err_and(|error| error.kind() == io::ErrorKind::BrokenPipe) {
             kill_process(rustix::process::getpid(), Signal::KILL)?;

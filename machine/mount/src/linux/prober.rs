@@ -5,7 +5,7 @@
 //! its own memory. They are forked from the **prober**, which is forked while the node is still small.
 
 use std::fs::File;
-use std::io::{self, IoSlice, IoSliceMut, Read};
+use std::io::{self, IoSlice, IoSliceMut, PipeReader, Write};
 use std::mem::{self, MaybeUninit};
 use std::os::fd::{AsFd, AsRawFd, BorrowedFd, OwnedFd};
 use std::ptr;
@@ -19,6 +19,7 @@ use rustix::net::{
 use rustix::param::page_size;
 
 use super::errands::close_all_but;
+use super::kept_pages::PAGE_BYTES;
 
 const MPOL_MF_STRICT: usize = 1;
 const MPOL_MF_MOVE_ALL: usize = 4;
@@ -29,7 +30,14 @@ pub(super) enum Question {
     IsFilled,
     /// It also cannot be migrated, because somebody has it by other means than a mapping.
     IsHeld,
+    /// The offset of each filled page of the [window](WINDOW_BYTES) that begins there, and then [`END`].
+    WhichAreFilled,
+    /// The same, with [`PAGE_BYTES`] of contents before each offset.
+    WhatTheyHold,
 }
+
+pub(super) const WINDOW_BYTES: u64 = 64 << 20;
+pub(super) const END: u64 = u64::MAX;
 
 /// A question is sent as the sum of its number and its page's offset. It comes with the file, and with a pipe for the answer.
 type Space = [MaybeUninit<u8>; rustix::cmsg_space!(ScmRights(2))];
@@ -42,17 +50,19 @@ pub(super) fn start() -> io::Result<OwnedFd> {
     Ok(ours)
 }
 
-pub(super) fn ask(prober: BorrowedFd, file: BorrowedFd, offset: u64, question: Question) -> io::Result<bool> {
-    let (mut answers, tell) = io::pipe()?;
+pub(super) fn ask(
+    prober: BorrowedFd,
+    file: BorrowedFd,
+    offset: u64,
+    question: Question,
+) -> io::Result<PipeReader> {
+    let (answers, tell) = io::pipe()?;
     let (mut space, passed): (Space, _) = ([MaybeUninit::uninit(); _], [file, tell.as_fd()]);
     let mut rights = SendAncillaryBuffer::new(&mut space);
     rights.push(SendAncillaryMessage::ScmRights(&passed));
     let question = offset - offset % page_size() as u64 + question as u64;
     sendmsg(prober, &[IoSlice::new(&question.to_ne_bytes())], &mut rights, SendFlags::NOSIGNAL)?;
-    drop(tell);
-    let mut answer = [0];
-    answers.read_exact(&mut answer)?;
-    Ok(answer[0] & 1 == 1)
+    Ok(answers)
 }
 
 #[expect(unsafe_code)]
@@ -83,6 +93,10 @@ fn serve(questions: BorrowedFd, page_bytes: usize) -> io::Result<()> {
 #[expect(unsafe_code)]
 fn probe(file: OwnedFd, question: u64, page_bytes: usize, tell: OwnedFd) -> io::Result<()> {
     let (number, mut answer) = (question % page_bytes as u64, 1);
+    if number >= Question::WhichAreFilled as u64 {
+        let shows_bytes = number == Question::WhatTheyHold as u64;
+        return list(file, question - number, shows_bytes, page_bytes, tell.into());
+    }
     // SAFETY: the mapping is new, is touched only by the kernel, and has one page, for which `mincore` writes one byte.
     unsafe {
         let page =
@@ -97,7 +111,29 @@ fn probe(file: OwnedFd, question: u64, page_bytes: usize, tell: OwnedFd) -> io::
             answer = (status != 0 && io::Error::last_os_error().raw_os_error() == Some(libc::EIO)).into();
         }
     }
-    io::Write::write_all(&mut File::from(tell), &[answer])
+    File::from(tell).write_all(&[answer])
+}
+
+#[expect(unsafe_code)]
+fn list(file: OwnedFd, start: u64, shows_bytes: bool, page_bytes: usize, mut tell: File) -> io::Result<()> {
+    let (len, mut are_filled) = (WINDOW_BYTES as usize, [0; WINDOW_BYTES as usize / PAGE_BYTES]);
+    // SAFETY: the mapping is new and is touched only by the kernel, and `mincore` writes one byte for each of its pages.
+    let window = unsafe {
+        let window = mmap(ptr::null_mut(), len, ProtFlags::READ, MapFlags::PRIVATE, &file, start)?;
+        madvise(window, len, Advice::Random)?;
+        if libc::mincore(window, len, are_filled.as_mut_ptr()) != 0 {
+            return Err(io::Error::last_os_error());
+        }
+        window
+    };
+    for at in (0..len).step_by(PAGE_BYTES).filter(|at| are_filled[at / page_bytes] & 1 == 1) {
+        // SAFETY: the page is within the mapping. If the file has lost it, the kernel writes nothing, and reports `EFAULT`.
+        if !shows_bytes || unsafe { libc::write(tell.as_raw_fd(), window.byte_add(at), PAGE_BYTES) } > 0 {
+            tell.write_all(&(start + at as u64).to_ne_bytes())?;
+        }
+    }
+    tell.write_all(&[0; PAGE_BYTES][..if shows_bytes { PAGE_BYTES } else { 0 }])?;
+    tell.write_all(&END.to_ne_bytes())
 }
 
 /// Runs `work` in a copy of this process, which shares what `flags` say. Another thread may have held a lock when the copy

@@ -86,11 +86,17 @@ fn bytes(indices: &Range<u64>) -> Range<u64> {
     indices.start * PAGE_BYTES..indices.end.saturating_mul(PAGE_BYTES)
 }
 
-fn without(pieces: Vec<Range<u64>>, mut holes: Vec<Range<u64>>) -> Vec<Range<u64>> {
+pub(super) fn without(pieces: Vec<Range<u64>>, mut holes: Vec<Range<u64>>) -> Vec<Range<u64>> {
     holes.sort_by_key(|hole| hole.start);
+    holes.dedup_by(|next, last| {
+        let joins = next.start <= last.end;
+        last.end = if joins { last.end.max(next.end) } else { last.end };
+        joins
+    });
     let mut rest = Vec::new();
     for Range { mut start, end } in pieces {
-        for hole in holes.iter().take_while(|hole| hole.start < end) {
+        let later = &holes[holes.partition_point(|hole| hole.end <= start)..];
+        for hole in later.iter().take_while(|hole| hole.start < end) {
             rest.push(start..hole.start);
             start = start.max(hole.end);
         }

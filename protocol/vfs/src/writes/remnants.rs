@@ -8,8 +8,8 @@
 //! So it **purges** every open file that has had a cached write. Until that has ended the file's pages are **doubted**, and a fill of
 //! one of them is refused unless the page is known to be clean.
 //!
-//! A purge harms a program that reads into a mapping directly, or holds a lease. So a file that has had no such write is only doubted
-//! for a moment, and is purged if a killed program closes it.
+//! A purge [spares](super::surveys) the pages that programs use, but it empties the rest of the cache, and breaks a lease. So a file
+//! that has had no such write is only doubted for a moment, and is purged if a killed program closes it.
 
 use std::cell::{Cell, RefCell};
 use std::collections::BTreeSet;
@@ -19,11 +19,11 @@ use std::rc::Rc;
 use std::time::Duration;
 
 use futures::FutureExt;
-use futures::channel::oneshot;
 use futures::future::Shared;
-use larkfs_host::{Budget, Signal};
+use larkfs_host::Budget;
 
 use super::Turns;
+use super::surveys::Survey;
 use crate::errands::Errand;
 use crate::error::{Error, Result};
 use crate::ids::Vnode;
@@ -81,8 +81,9 @@ pub(crate) struct Remnants {
     skipped: RefCell<BTreeSet<u64>>,
     /// Those of them that have outlasted a recall, and have not been filled since.
     survivors: RefCell<BTreeSet<u64>>,
-    holds_answers: Cell<bool>,
-    changed: Signal,
+    /// The offsets of the doubted pages that a survey has left to their fills.
+    left: RefCell<BTreeSet<u64>>,
+    pub(super) survey: Survey,
 }
 
 impl Remnants {
@@ -99,12 +100,22 @@ impl Remnants {
         locked.end - locked.start == PAGE_BYTES
             && (self.may_exist()
                 || self.suspicions.get() > 0
-                || self.skipped.borrow().contains(&locked.start))
+                || self.skipped.borrow().contains(&locked.start)
+                || self.left.borrow().contains(&locked.start))
+    }
+
+    /// For a fill that a purge does not wait for, and that may fail.
+    pub(super) fn doubt_until_filled(&self, locked: &Range<u64>) {
+        let is_doubted = self.is_doubted(locked);
+        self.left.borrow_mut().extend(is_doubted.then_some(locked.start));
     }
 
     /// Whether a request in hand may have the lock of a page that is dirty, or that an errand has found so and is still waiting for.
     pub(super) fn may_be_locked(&self) -> bool {
-        self.may_exist() || self.suspicions.get() > 0 || !self.skipped.borrow().is_empty()
+        self.may_exist()
+            || self.suspicions.get() > 0
+            || !self.skipped.borrow().is_empty()
+            || !self.left.borrow().is_empty()
     }
 
     /// All pages count as gone, so another machine may change the file.
@@ -114,6 +125,8 @@ impl Remnants {
 
     pub fn note_fill(&self, bytes: &Range<u64>) {
         self.survivors.borrow_mut().retain(|page| !bytes.contains(page));
+        self.left.borrow_mut().retain(|page| !bytes.contains(page));
+        self.survey.note_fill(bytes);
     }
 
     /// If so, the old bytes of a write-back could pass for stores.
@@ -127,11 +140,6 @@ impl Remnants {
             self.last_purge.set(Some(purge.clone()));
             purge.await
         }
-    }
-
-    /// The last step of a write-back.
-    pub(super) async fn until_answers_may_go(&self) {
-        self.changed.wait_until(|| !self.holds_answers.get()).await
     }
 }
 
@@ -209,35 +217,10 @@ impl Vfs {
         remnants.last_purge.set(Some(purged.boxed_local().shared()));
     }
 
-    /// A drop unmaps all pages before it gets to the first, so a busy program would at once ask for its own dirty one, and have to
-    /// be refused. But no page can become dirty again until its write-back is answered.
-    ///
-    /// It does not wait for the collection of write-backs, which may need the inode's lock.
     async fn sweep_remnants(&self, pages: &Rc<FilePages>) {
-        let swept = pages.sweep(WHOLE_FILE);
-        if !pages.may_have_stores() {
-            return swept.await;
+        if !pages.writing.stores.has_mapper() || self.survey(pages).await.is_none() {
+            pages.sweep(WHOLE_FILE).await
         }
-        let (vfs, pages, (end, ended)) = (self.shared(), pages.clone(), oneshot::channel());
-        self.host.spawn(async move {
-            let (remnants, mut swept) = (&pages.writing.remnants, pin!(swept));
-            let collected = async {
-                remnants.holds_answers.set(true);
-                let cleaned = vfs.kernel.write_pages(pages.vnode(), false);
-                // It may be waiting for the page of a fill, or for an earlier write-back.
-                let _or_readers_may_be_refused = vfs.host.timeout(STUCK_AFTER, cleaned).await;
-                let is_stuck = vfs.host.timeout(STUCK_AFTER, &mut swept).await.is_err();
-                remnants.holds_answers.set(false);
-                remnants.changed.notify();
-                if is_stuck {
-                    swept.await;
-                }
-                let _nobody_waits_after_a_crash = end.send(());
-                vfs.collect_write_backs(&pages).await
-            };
-            vfs.with_witnesses(&pages, collected).await
-        });
-        let _or_the_node_has_crashed = ended.await;
     }
 
     /// The first step of a fill. Its page cannot become dirty while it is locked, and only a refusal leaves it as it is.
