@@ -67,6 +67,7 @@ pub fn keeper() -> io::Result<()> {
     let (connection, mut node) = (Arc::new(connection), [0; 4]);
     recv(&link, &mut node, RecvFlags::PEEK)?;
     let hidden = Hidden::default();
+    hidden.inherit(&connection);
     let (shared, alarm, bar) = (connection.shared, Alarm::new()?, Bar::start(&connection, &hidden)?);
     let (mut stand_in, mut sweep) =
         (StandIn::new(&connection)?, Sweep::new(connection.device.clone(), hidden));

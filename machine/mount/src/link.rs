@@ -52,7 +52,7 @@ pub(crate) fn keep_keeper(
         let time_left = || (shared.keeper_due.get() + LATENESS_MAX).max(now()) - now();
         let has_ended = hangs_up_within(&link, if is_outdated { IDLE_LOOK_INTERVAL } else { time_left() });
         let has_failed = has_ended || time_left().is_zero();
-        // A new keeper fails the calls that the old one is holding.
+        // A new keeper knows less of the calls that the old one is holding.
         if shared.deadline().is_none() || shared.is_barred.load(SeqCst) | shared.held_calls.load(SeqCst) != 0
         {
             busy_at = now();

@@ -67,8 +67,10 @@ pub(crate) struct Shared {
     always_zero: AtomicU64,
     /// The highest that any keeper has had for a call at the bar.
     pub highest_descriptor: AtomicU64,
+    /// A bit for each descriptor whose call is known to be no `copy_file_range`.
+    pub uncut_calls: [AtomicU64; 16],
     /// For fields that a later release can add without a new [`Layout`].
-    spare: [AtomicU64; 29],
+    spare: [AtomicU64; 13],
     pub slots: Slots,
     pub notes: NoteTable,
 }

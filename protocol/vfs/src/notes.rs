@@ -106,6 +106,8 @@ pub enum Note {
         file: Vnode,
         dir: Vnode,
     },
+    /// From level 9. It goes with [`Note::Outgrown`]: the kernel's size was at least this before.
+    OutgrownFrom(Vnode, u64),
 }
 
 /// A directory, and a name in it. The name is empty if it is too long.

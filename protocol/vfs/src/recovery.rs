@@ -3,6 +3,7 @@
 
 use std::cell::{Cell, RefCell};
 use std::collections::BTreeMap;
+use std::ops::Range;
 use std::rc::Rc;
 use std::time::Duration;
 
@@ -26,7 +27,8 @@ const NO_LAPSE: u64 = u64::MAX;
 pub(crate) struct Recovery {
     /// How often the bar has been set with no lapse.
     bars: Cell<u64>,
-    outgrown: RefCell<BTreeMap<Vnode, Option<Noted>>>,
+    /// With the least size that each has had.
+    outgrown: RefCell<BTreeMap<Vnode, (u64, [Option<Noted>; 2])>>,
 }
 
 impl Vfs {
@@ -99,12 +101,28 @@ impl Vfs {
         pages.caught_up_at_lapse.get() == self.lapses.keeper.lapses()
     }
 
-    /// The kernel is about to raise its size of a file to `end`, if that is lower.
+    /// The kernel is about to raise its size of a file to `end`, if that is lower. If the node has no idea of that size, as after
+    /// a restart, [`Vfs::foresee_growth`] has seen to this.
     pub(crate) fn note_outgrown(&self, vnode: Vnode, end: u64) {
-        let is_behind = self.pages.of(vnode).is_some_and(|pages| !self.has_caught_up(&pages));
-        if is_behind && *self.kernel_sizes(vnode).start() < end {
-            let note = || self.lapses.notes.write(&Note::Outgrown(vnode));
-            self.recovery.outgrown.borrow_mut().entry(vnode).or_insert_with(note);
+        let sizes = self.kernel_sizes(vnode);
+        if let Some(pages) = self.pages.of(vnode).filter(|_| *sizes.end() < u64::MAX) {
+            self.note_rise(&pages, *sizes.start()..end);
+        }
+    }
+
+    /// The first step of a call that may raise the kernel's size to `end`.
+    pub(crate) async fn foresee_growth(&self, pages: &FilePages, end: u64) {
+        if *self.kernel_sizes(pages.vnode()).end() == u64::MAX && !self.has_caught_up(pages) {
+            let size = self.kernel.peek(pages.vnode()).await.map_or(0, |it| it.size);
+            self.note_rise(pages, size..end);
+        }
+    }
+
+    fn note_rise(&self, pages: &FilePages, Range { start, end }: Range<u64>) {
+        let (vnode, mut outgrown) = (pages.vnode(), self.recovery.outgrown.borrow_mut());
+        if start < end && !self.has_caught_up(pages) && outgrown.get(&vnode).is_none_or(|it| start < it.0) {
+            let notes = [Note::OutgrownFrom(vnode, start), Note::Outgrown(vnode)];
+            outgrown.insert(vnode, (start, notes.map(|it| self.lapses.notes.write(&it))));
         }
     }
 }

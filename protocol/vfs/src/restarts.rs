@@ -39,7 +39,11 @@ impl Vfs {
                     directories
                         .insert((used, vnode), Name::new(&name).ok().map(|name| Place { dir: parent, name }));
                 }
-                Note::Slow(..) | Note::Outgrown(_) | Note::Lingering(_) | Note::Opening(_) => {}
+                Note::Slow(..)
+                | Note::Outgrown(_)
+                | Note::OutgrownFrom(..)
+                | Note::Lingering(_)
+                | Note::Opening(_) => {}
                 Note::Open(open) if unanswered.contains(&open.fh) => {}
                 Note::StoredTo { vnode, is_retired } => stored_to.push((vnode, is_retired, noted)),
                 Note::Bookmark { fh, offset, part, bytes } => {
@@ -96,9 +100,12 @@ impl Vfs {
         directories.into_iter().for_each(|((_, dir), place)| self.inherit_directory(dir, place));
         for (vnode, thread, aim, noted) in written {
             let Some(pages) = self.pages.of(vnode) else { continue };
-            self.note_growth(vnode, aim.end);
+            let end = aim.end;
+            self.note_growth(vnode, end);
             self.note_aim(&pages, thread, aim);
             pages.writing.noted_aim.set(Some(noted));
+            let vfs = self.shared();
+            self.host.spawn(async move { vfs.foresee_growth(&pages, end).await });
         }
         for (vnode, noted) in will_ask {
             self.pages.of(vnode).map(|pages| pages.writing.strays.will_ask.replace(Some(noted)));

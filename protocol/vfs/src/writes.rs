@@ -194,6 +194,7 @@ impl Vfs {
         let (mut growing, mut overtaken, mut must_be_announced) = (None, None, false);
         let written: Result<()> = async {
             let vet = is_cached.then(|| pages.writing.cuts.vet(offset));
+            self.foresee_growth(&pages, aim.end).await;
             let (data, _share) = self.admit(origin.uid, data).await?;
             vet.map_or(Ok(()), |vet| vet(&data))?;
             match is_cached && !self.may_append(origin, &pages, offset).await {

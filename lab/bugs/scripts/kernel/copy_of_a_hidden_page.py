@@ -2,6 +2,7 @@
 
 A `sendfile` that begins after that save must give the new byte.
 With `anchor`, the mapping's descriptor is closed and the node is paused. Otherwise it is cut off amid an `ftruncate`.
+With `replaced`, the keeper is killed once it has hidden the page.
 """
 
 import contextlib
@@ -15,7 +16,7 @@ from kernel_cases import PAGE, save
 from mounts import Program
 from studio import cut_off, judge
 
-IS_ANCHOR = "anchor" in sys.argv
+IS_ANCHOR, IS_REPLACED = "anchor" in sys.argv, "replaced" in sys.argv
 SIZE, DIRTY_PAGES = 20 * PAGE, 1 if IS_ANCHOR else 8
 LAST = (DIRTY_PAGES - 1) * PAGE
 
@@ -43,6 +44,8 @@ def case(cluster: Cluster) -> bool:
             storer.begin(f"os.ftruncate(file, {SIZE - PAGE})")
         # This returns only once the absent machine's lease has ended.
         save(there, b"N", LAST + 1)
+        if IS_REPLACED:
+            os.kill(int((cluster.disk(1) / "data/keeper").read_text().split()[0]), signal.SIGKILL)
         sender.begin(f"os.sendfile(into, file, {LAST}, 2) and os.read(out, 2)")
         early = sender.end(0.3)
     say("sendfile gives", sent := sender.end() if early == "waits" else early)

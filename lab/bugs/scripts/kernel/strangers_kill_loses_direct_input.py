@@ -1,7 +1,7 @@
 """A job reads from a local disk with O_DIRECT into a mapping of a larkfs file, and syncs it. Meanwhile unrelated
 programs on its machine are killed. No node fails, and nobody else uses the file. `control` lets them end in peace.
 With `written`, the job has also written a byte through the descriptor that it maps. With `fresh`, each round has a new
-file, whose pages are filled during the read."""
+file, whose pages are filled during the read. With `remote`, the input is on another machine's mount."""
 import mmap
 import os
 import sys
@@ -28,9 +28,10 @@ def map_whole(path):
 def case(cluster):
     here, there = (f"{it}/frames" for it in cluster.mounts[:2])
     keep_killing_strangers(cluster.mounts[0], 0.05)
-    save(local := cluster.home / "input", b"".join(bytes([it]) * SIZE for it in b"ab"))
+    frames = f"{cluster.mounts[2] if 'remote' in sys.argv else cluster.home}/input"
+    save(frames, b"".join(bytes([it]) * SIZE for it in b"ab"))
     save(here, b"." * SIZE)
-    source, pages = os.open(local, os.O_RDONLY | os.O_DIRECT), map_whole(here)
+    source, pages = os.open(frames, os.O_RDONLY | os.O_DIRECT), map_whole(here)
     end, rounds = time.time() + SECONDS, 0
     while time.time() < end:
         rounds += 1

@@ -4,37 +4,34 @@
 //! fanotify for a say in every read of the mount, and lets such a call go on once the kernel has the file's true size.
 //! It also holds them while their file has [hidden](super::hidden) pages, whose old bytes they would take.
 
+mod held;
+mod legacy;
+
 use std::ffi::CStr;
 use std::io;
 use std::os::fd::{AsRawFd, FromRawFd, OwnedFd};
 use std::sync::Arc;
 use std::sync::atomic::AtomicU64;
 use std::sync::atomic::Ordering::SeqCst;
+use std::sync::mpsc::{self, Sender};
 use std::thread::{self, Thread};
 use std::time::Duration;
 
-use larkfs_vfs::Note;
 use rustix::event::{PollFd, PollFlags, poll};
-use rustix::fs::{AtFlags, StatxFlags, statx};
 use rustix::path::Arg;
 use rustix::process::{Resource, Rlimit, getrlimit, setrlimit};
 use zerocopy::{FromBytes, IntoBytes};
 
+use self::held::Held;
+use self::legacy::Legacy;
 use super::hidden::Hidden;
 use super::pace::Precedence;
 use super::root::{OwnThread, find_root};
 use crate::connection::Connection;
 use crate::linux::callers;
 
-const RETRY_PAUSE: Duration = Duration::from_micros(200);
 const MARK_RETRY_PAUSE: Duration = Duration::from_millis(100);
 const HIDDEN_LOOK_INTERVAL: Duration = Duration::from_millis(10);
-/// These ask for the file's attributes by themselves.
-const GATED_CALLS: [libc::c_long; 5] = callers::READS;
-/// With its numbers for 32-bit x86 and Arm programs.
-const COPY_FILE_RANGE: [libc::c_long; 3] = [libc::SYS_copy_file_range, 377, 391];
-/// A keeper of an earlier release does not say how many it has used.
-const USUAL_DESCRIPTORS_MAX: u64 = 1024;
 /// `FAN_DENY_ERRNO`, from Linux 6.14. It takes only a few errors, and `ENOTCONN` is not among them.
 const DENY_WITH_EIO: u32 = libc::FAN_DENY | (libc::EIO as u32) << 24;
 
@@ -104,16 +101,22 @@ impl Bar {
     pub fn start(connection: &Arc<Connection>, hidden: &Hidden) -> io::Result<Bar> {
         let mut bar = Bar { connection: connection.clone(), mover: None, set_for: Arc::default() };
         if let Some(group) = &connection.group {
-            // Nothing says which calls an earlier keeper was holding, or in which files.
-            let used = connection.shared.highest_descriptor.load(SeqCst) + USUAL_DESCRIPTORS_MAX;
-            (0..used as i32).for_each(|descriptor| answer(group, descriptor, Verdict::Refused));
-            connection.shared.held_calls.store(0, SeqCst);
+            raise_descriptor_limit();
+            let legacy = Arc::new(Legacy::take(connection.shared, group));
             let (set_for, for_mover, hidden) = (bar.set_for.clone(), hidden.clone(), hidden.clone());
             bar.mover = Some(bar.spawn(OwnThread::MovingBar, move |connection, group| {
                 keep_moving(connection, group, &for_mover, &set_for)
             })?);
+            let ((line, in_line), connection) = (mpsc::channel::<Held>(), connection.clone());
+            let (for_line, inherited) = (hidden.clone(), legacy.clone());
+            thread::Builder::new().name("line".into()).spawn(move || {
+                if let Some(group) = &connection.group {
+                    inherited.answer(connection.shared, group, &for_line);
+                    in_line.iter().for_each(|held| held.admit(&connection, group, &for_line))
+                }
+            })?;
             bar.spawn(OwnThread::AdmittingCalls, move |connection, group| {
-                admit_calls(connection, group, &hidden)
+                admit_calls(connection, group, &hidden, &legacy, line)
             })?;
         }
         Ok(bar)
@@ -170,7 +173,7 @@ fn move_bar(group: &Group, root: OwnedFd, sets: bool) -> io::Result<()> {
 }
 
 #[expect(unsafe_code)]
-fn admit_calls(connection: &Connection, group: &Group, hidden: &Hidden) {
+fn admit_calls(connection: &Connection, group: &Group, hidden: &Hidden, legacy: &Legacy, line: Sender<Held>) {
     thread::scope(|scope| {
         loop {
             let (mut bytes, _interrupted) =
@@ -179,78 +182,33 @@ fn admit_calls(connection: &Connection, group: &Group, hidden: &Hidden) {
             if !connection.shared.is_keepers(callers::this_thread()) {
                 return;
             }
-            // The read opens the call's file. If that fails, so does the call. systemd's soft limit is 1,024.
-            let most = getrlimit(Resource::Nofile).maximum;
-            let _may_be_refused = setrlimit(Resource::Nofile, Rlimit { current: most, maximum: most });
+            // The read opens the call's file. If that fails, so does the call.
+            raise_descriptor_limit();
+            legacy.keep_numbers_taken();
             if rustix::io::read(&group.0, &mut bytes).is_err() {
                 continue;
             }
             let Event { descriptor, thread, .. } = zerocopy::transmute!(bytes);
             // SAFETY: the kernel has opened it for this event.
-            let file = unsafe { OwnedFd::from_raw_fd(descriptor) };
-            connection.shared.highest_descriptor.fetch_max(descriptor.cast_unsigned().into(), SeqCst);
-            let held = &connection.shared.held_calls;
-            held.fetch_add(1, SeqCst);
-            let decide = move |verdict| {
-                answer(group, descriptor, verdict);
-                let _or_a_new_keeper_counts = held.fetch_update(SeqCst, SeqCst, |count| count.checked_sub(1));
-            };
-            let admit = move || match may_go_on(connection, hidden, &file, call_of(thread)) {
-                Ok(true) => decide(Verdict::Allowed),
-                Ok(false) => decide(Verdict::Refused),
-                Err(_) => decide(Verdict::Failed),
-            };
-            if thread::Builder::new().name("admit".into()).spawn_scoped(scope, admit).is_err() {
-                decide(Verdict::Refused);
+            let mut held = Held::new(connection.shared, unsafe { OwnedFd::from_raw_fd(descriptor) }, thread);
+            let (hand, take) = mpsc::channel::<Held>();
+            let admit = move || take.iter().for_each(|held| held.admit(connection, group, hidden));
+            // The calls that get no thread take turns at one. The node's own reads must not wait behind them.
+            if thread::Builder::new().name("admit".into()).spawn_scoped(scope, admit).is_ok() {
+                let _it_is_received = hand.send(held);
+            } else if held.is_gated() {
+                held.decide(connection.shared, group, Verdict::Allowed);
+            } else {
+                let _it_is_received = line.send(held);
             }
         }
     })
 }
 
-/// Waits for the node, as any program would.
-fn may_go_on(
-    connection: &Connection,
-    hidden: &Hidden,
-    file: &OwnedFd,
-    call: Option<libc::c_long>,
-) -> io::Result<bool> {
-    if call.is_some_and(|call| GATED_CALLS.contains(&call)) {
-        return Ok(true);
-    }
-    let stat = |how| statx(file, "", AtFlags::EMPTY_PATH | how, StatxFlags::SIZE);
-    let found = stat(AtFlags::STATX_DONT_SYNC)?;
-    hidden.await_none_in(found.stx_ino);
-    while stat(AtFlags::STATX_FORCE_SYNC)?.stx_size > stat(AtFlags::STATX_DONT_SYNC)?.stx_size {
-        thread::sleep(RETRY_PAUSE);
-    }
-    if !call.is_some_and(|call| COPY_FILE_RANGE.contains(&call)) {
-        return Ok(true);
-    }
-    // That call has cut its length to the kernel's size before it came to the bar.
-    let is_outgrown =
-        |note| matches!(note, (_, Some(Note::Outgrown(vnode))) if vnode.ino().number() == found.stx_ino);
-    let has_grown = stat(AtFlags::STATX_DONT_SYNC)?.stx_size > found.stx_size
-        || connection.shared.notes.cells().any(is_outgrown);
-    // So that a second try succeeds. During a further lapse, asking fails once the node has gone for good.
-    let shared = connection.shared;
-    while has_grown
-        && (shared.is_barred.load(SeqCst) != 0 || shared.recovered.load(SeqCst) != shared.lapses.load(SeqCst))
-    {
-        if shared.deadline().is_none() {
-            stat(AtFlags::STATX_FORCE_SYNC)?;
-        }
-        thread::sleep(super::SWEEP_LOOK_INTERVAL);
-    }
-    Ok(!has_grown)
-}
-
-fn call_of(thread: u32) -> Option<libc::c_long> {
-    loop {
-        match callers::read(thread, "syscall")?.split_whitespace().next()? {
-            "running" => thread::sleep(RETRY_PAUSE),
-            number => return number.parse().ok(),
-        }
-    }
+/// Each held call takes a descriptor, and systemd's soft limit is 1,024.
+fn raise_descriptor_limit() {
+    let most = getrlimit(Resource::Nofile).maximum;
+    let _may_be_refused = setrlimit(Resource::Nofile, Rlimit { current: most, maximum: most });
 }
 
 fn answer(group: &Group, descriptor: i32, verdict: Verdict) {

@@ -161,6 +161,7 @@ impl Vfs {
         {
             self.lengthen_first(&pages, &attr).await;
         }
+        self.foresee_growth(&pages, if how.grow { range.end } else { 0 }).await;
         // Its caller must find no page that has another machine's bytes.
         let _no_fill_begins = is_overtaken().then(|| pages.sweep(0..0));
         if is_overtaken() {
