@@ -1,6 +1,6 @@
 # N391: a new keeper refuses the copies that the old one held
 
-**Open.** It was seen once in `many_files.py`, on a host with a load of 300.
+It was seen once in `many_files.py`, on a host with a load of 300.
 
 **Cause.** During a lapse the keeper holds each `sendfile` at the bar. A node replaces a keeper that is 500 ms late, since it cannot tell late from frozen. The new one knows neither which calls are held nor their files, and so refuses them all (`Bar::start`).
 To allow them could end a copy at the file's old size.
@@ -9,4 +9,9 @@ To allow them could end a copy at the file's old size.
 
 **The hang that followed** was probably the scenario's own. Its failure had left files open, and the next scenario closed them while it kept their node paused. That was not forced.
 
-**A cure,** not built: the keeper notes each held call's descriptor, file and kind in the shared memory, and its successor judges them anew. That changes the layout which open files rely on to survive an upgrade, or needs a new kind of note.
+**Fix** (`keeper/bar/legacy.rs`). The successor need not know their files. It waits until the node has caught up with all of them, and then lets the calls go. Meanwhile it keeps the old descriptors' numbers taken, since an answer names only a number.
+Only a `copy_file_range` can still be wrong by then. So each keeper sets a bit in the shared memory for each call that is none. A call with no bit is refused if any open file has grown during the lapse. That also holds for a call that a keeper of 40c8c4e3 was holding, and for any beyond the first thousand.
+
+**Not chosen.** Noting each call's thread, so that the successor could find its file. Only the node may write notes, and the spare fields have room for a few dozen calls.
+
+**Cost.** Such a call waits for all open files, and not just for its own. The new keeper holds a thousand descriptors meanwhile. The bits are in fields that were spare, so open files survive an upgrade as before.

@@ -1,6 +1,6 @@
 # N811, N812, N831, N832, N833: a purge harmed bystanders
 
-N831 to N833 were found by an independent test of the fix to [N500](N500-N601-N677-bytes-of-writes-that-never-arrived.md), which had brought them. They were never released. N811 is the part of N500 that their cure has left, and N812 is what is left of N831. **N811 and N812 are open.**
+N831 to N833 were found by an independent test of the fix to [N500](N500-N601-N677-bytes-of-writes-that-never-arrived.md), which had brought them. They were never released. N811 is the part of N500 that their cure has left, and N812 is what is left of N831. N812 and most of N811 [have since been fixed](N812-N873-a-purge-dropped-pinned-pages.md). **The rest of N811 is open.**
 
 ## How they showed
 In each, an unrelated program was killed with some request in the queue.

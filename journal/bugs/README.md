@@ -260,7 +260,7 @@ The *first audit of the code* is the [hostile reading of `d214d2e`](../open-bugs
 - [N665, N667](N665-N667-the-keeper-lacked-memory-and-descriptors.md): The keeper stood still when memory was short, and ran out of descriptors.
 - [N727](N727-a-witness-was-held-to-another-page.md): Stores were dropped for a direct read that nobody had made.
 - [N630, N632](N630-N632-a-truncation-failed-and-was-made.md): A truncation failed at a lapse, and had been made.
-- [N835, N836](N835-N836-sendfile-took-a-hidden-page.md): After an absence, `sendfile` gave old bytes from a hidden page.
+- [N835, N836, N838](N835-N836-N838-sendfile-took-a-hidden-page.md): After an absence, `sendfile` gave old bytes from a hidden page.
 - [N837](N837-a-restart-stalls-beside-stores-and-writes.md): A restart holds calls for 10 s beside jobs that both store and write.
 - [K38](K38-a-repair-waited-for-ever.md): A repair waited for ever.
 - [K39](K39-no-council-after-swapped-disks.md): No council after swapped disks.
@@ -499,6 +499,9 @@ The *first audit of the code* is the [hostile reading of `d214d2e`](../open-bugs
 - [N824](N824-a-backup-parted-a-file-with-many-names.md): A backup parted a file with many names.
 - [N830](N830-a-restart-repeated-an-old-fence.md): A restart killed a healthy job beside a failed descriptor.
 - [N723](N723-an-open-file-escapes-its-quota.md): After a restart, an open file escaped its quota.
+- [N723](N723-an-open-file-escapes-its-quota.md): After a restart, an open file escapes its quota.
+- [N812, N873](N812-N873-a-purge-dropped-pinned-pages.md): A purge dropped pages that a direct read had pinned.
+- [N871, N872](N871-N872-the-bar-refused-needlessly.md): The bar refused calls that could have waited.
 - [N726](N726-a-copy-is-refused-after-a-stop.md): `copy_file_range` gives `EPERM` after a clean stop and start.
 - [N705](N705-an-exited-mover-kept-its-turn.md): Renames waited for programs that had exited.
 - [N721](N721-an-exchanged-file-was-followed.md): Exchanging a file with a directory hung after another machine's restart.

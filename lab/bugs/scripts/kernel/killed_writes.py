@@ -6,9 +6,11 @@
 | `store` | A later store survives a `read`. That shows only before Linux 7.3. |
 | `witness` | The killed bytes do not pass for direct input, which would fail the file when another machine writes it. |
 | `first` | With the first two: it is the file's first write, and the job closes the file as it dies. |
+| `exit` | With `first`: the writer is a thread, and dies since its program exits. |
 | `copy` | An earlier store survives a `sendfile` that the node hears of first. That shows only before Linux 7.3. |
 """
 
+import contextlib
 import os
 import signal
 import sys
@@ -22,6 +24,18 @@ from mounts import Program, judge
 KILLED_AT, TRIES_MAX = 2048, 20
 # The job shares its parent's descriptors and has no mapping, so its death writes no page back.
 CLONE = f"ctypes.PyDLL(None).syscall({ {'x86_64': 56, 'aarch64': 220}[os.uname().machine] }, 0x400 | 17, 0, 0, 0, 0)"
+EXITS = "exit" in sys.argv
+IN_THREAD = (
+    "signal.pthread_sigmask(signal.SIG_BLOCK, [signal.SIGUSR1]), "
+    "threading.Thread(target=lambda: {}).start(), signal.sigwait([signal.SIGUSR1])"
+)
+
+
+def is_alive(thread: Path) -> bool:
+    """A thread has no memory once it has left its last call for good."""
+    with contextlib.suppress(FileNotFoundError, ProcessLookupError):
+        return "VmSize" in (thread / "status").read_text()
+    return False
 
 
 def await_sleep(process: int) -> None:
@@ -39,11 +53,16 @@ def kill_a_write(cluster: Cluster, owner: Program, writer: Program, copier: Prog
     os.kill(node, signal.SIGSTOP)
     os.waitpid(node, os.WUNTRACED)
     start = "os.fork()" if "first" in sys.argv else CLONE
-    job = writer(f"{start} or (os.pwrite(file, b'k', {KILLED_AT}), os._exit(0))")
-    await_sleep(job)
+    write = f"os.pwrite(file, b'k', {KILLED_AT})"
+    job = writer(f"{start} or ({IN_THREAD.format(write) if EXITS else write}, os._exit(0))")
+    threads = Path(f"/proc/{job}/task")
+    assert cluster.wait(lambda: len(os.listdir(threads)) == 1 + EXITS), "the writer has not begun"
+    await_sleep(max(map(int, os.listdir(threads))))
     is_in_page = owner(f"pages[{KILLED_AT}]", 0.5)
-    os.kill(job, signal.SIGKILL)
-    if is_in_page == ord("k"):
+    os.kill(job, signal.SIGUSR1 if EXITS else signal.SIGKILL)
+    if EXITS:
+        assert cluster.wait(lambda: not any(map(is_alive, threads.iterdir()))), "the writer has not died"
+    elif is_in_page == ord("k"):
         writer(f"os.waitpid({job}, 0)")
     if "copy" in sys.argv:
         copier.begin("os.sendfile(sink, file, 0, 1)")
@@ -60,7 +79,7 @@ def case(cluster: Cluster) -> bool:
     here, there = (f"{mount}/table" for mount in cluster.mounts[:2])
     save(there, b"o" * 2 * PAGE)
     owner, writer, copier = Program(), Program(), Program()
-    writer(f"file = os.open({here!r}, os.O_RDWR)")
+    writer(f"import signal, threading; file = os.open({here!r}, os.O_RDWR)")
     copier(f"file, sink = os.open({here!r}, os.O_RDONLY), os.open(os.devnull, os.O_WRONLY)")
     owner(f"file = os.open({here!r}, os.O_RDWR); pages = mmap.mmap(file, {PAGE}); pages[1] = 1; pages.flush()")
     assert any(kill_a_write(cluster, owner, writer, copier) for _ in range(TRIES_MAX)), "no write has got to the page"

@@ -47,6 +47,17 @@ fn the_bytes_of_a_first_write_do_not_stay_although_its_thread_closes_nothing() {
 }
 
 #[test]
+fn nor_if_its_program_exits() {
+    for is_recent in [false, true] {
+        let pages = with_unwritten_page(is_recent, async |it| {
+            it.write_and_be_killed(KILLED_AT, vec![7]).await;
+            it.close_in_other_thread().await.unwrap()
+        });
+        assert!(pages == [[9; PAGE]; 2]);
+    }
+}
+
+#[test]
 fn a_read_just_after_a_first_write_wipes_out_no_store() {
     let [mapped, saved] = with_unwritten_page(false, async |it| {
         it.store(0, &[1]).await.unwrap();

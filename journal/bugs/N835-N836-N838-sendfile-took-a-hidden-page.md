@@ -1,4 +1,4 @@
-# N835, N836: after an absence, `sendfile` gave old bytes from a hidden page
+# N835, N836, N838: after an absence, `sendfile` gave old bytes from a hidden page
 
 Found by an independent test of the fixes to mappings. 40c8c4e3 has N835. N836 came with 5421e252, the fix of [N630](N630-N632-a-truncation-failed-and-was-made.md).
 
@@ -14,7 +14,8 @@ Found by an independent test of the fixes to mappings. 40c8c4e3 has N835. N836 c
 
 **Cost.** A copy from such a file now waits for the save of its hidden pages, as a load does. Meanwhile all reads on that machine still pass through the bar, and sweeps call no witnesses. That time was not measured. Nothing changes outside a lapse.
 
-**What is left is N838.** Only the keeper that hid the pages knows of them. If it is replaced during the lapse, its successor does not wait for them. That is by reading, and has not been tried. A keeper that is replaced already fails the calls that it holds ([N391](../../docs/known-issues.md)).
+**N838: a successor did not know of those pages.** It was found by reading, and then shown by killing the keeper in both forms of the case below (`replaced`). A keeper that starts under the bar now begins a drop of its own for each write-back that is still unanswered, and one of the whole file for each truncation (`Hidden::inherit`). Copies wait for those as for the first keeper's.
+It would miss the pages behind a truncation that the node answers in the milliseconds before the keeper starts, if their write-backs have not been read yet. That is by reading.
 
 **Tests.** The case `copy_of_a_hidden_page.py`, with and without `anchor`. Each form failed in three runs of three before the fix.
 
