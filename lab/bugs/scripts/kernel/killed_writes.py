@@ -31,6 +31,10 @@ IN_THREAD = (
 )
 
 
+def is_in_pwrite(thread: Path) -> bool:
+    return (thread / "syscall").read_text().split()[0] == {"x86_64": "18", "aarch64": "68"}[os.uname().machine]
+
+
 def is_alive(thread: Path) -> bool:
     """A thread has no memory once it has left its last call for good."""
     with contextlib.suppress(FileNotFoundError, ProcessLookupError):
@@ -56,11 +60,12 @@ def kill_a_write(cluster: Cluster, owner: Program, writer: Program, copier: Prog
     write = f"os.pwrite(file, b'k', {KILLED_AT})"
     job = writer(f"{start} or ({IN_THREAD.format(write) if EXITS else write}, os._exit(0))")
     threads = Path(f"/proc/{job}/task")
-    assert cluster.wait(lambda: len(os.listdir(threads)) == 1 + EXITS), "the writer has not begun"
-    await_sleep(max(map(int, os.listdir(threads))))
+    if EXITS:
+        assert cluster.wait(lambda: any(map(is_in_pwrite, threads.iterdir()))), "the writer has not begun"
+    await_sleep(job)
     is_in_page = owner(f"pages[{KILLED_AT}]", 0.5)
     os.kill(job, signal.SIGUSR1 if EXITS else signal.SIGKILL)
-    if EXITS:
+    if is_in_page == ord("k") and EXITS:
         assert cluster.wait(lambda: not any(map(is_alive, threads.iterdir()))), "the writer has not died"
     elif is_in_page == ord("k"):
         writer(f"os.waitpid({job}, 0)")

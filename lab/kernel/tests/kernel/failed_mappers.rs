@@ -59,6 +59,20 @@ fn a_new_jobs_stores_are_saved_beside_a_descriptor_that_a_crash_has_failed() {
     }
 }
 
+#[larkfs_bugs::open(N814, "the failed mapping works")]
+#[test]
+fn a_failed_mapping_cannot_use_the_page_that_a_reader_brings_in() {
+    at_each_step(|scene @ &Scene { world, here, .. }| {
+        let (reader, failed) = begin(scene);
+        store(scene, &failed, 1);
+        here.on(&failed, async |it| it.fence());
+        world.run_for(LEASE_ENDS);
+        assert!(!is_saved(scene, &failed), "the case is not set up");
+        here.on(&Rc::new(reader), async |it| drop(it.read(0, 1).await.unwrap()));
+        assert!(here.on(&failed, async |it| it.load(0, 1).await.is_err()), "the failed mapping works");
+    });
+}
+
 /// The failed program's page still shows its lost write, and is written back only after the new job's `open` has come.
 #[test]
 fn a_new_job_brings_no_lost_write_back() {

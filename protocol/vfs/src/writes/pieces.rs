@@ -8,7 +8,8 @@
 //! rest is refused, and it returns the length of the first piece.
 //!
 //! But a rest that the node has in hand may only be waiting for memory, which first pieces hold. A save then goes ahead **apart**
-//! from it, and the token is kept. Only a recall or a stop cuts such a call short.
+//! from it, and the token is kept. Only a recall or a stop cuts such a call short. A save also goes ahead beside a write-back that
+//! may be waiting for it.
 
 use std::ops::Range;
 use std::pin::pin;
@@ -21,7 +22,7 @@ use larkfs_base::Instant;
 use crate::ids::Fh;
 use crate::kernel::SystemCall;
 use crate::pages::FilePages;
-use crate::settling::STARVATION_TIME_MAX;
+use crate::settling::{PATIENCE, STARVATION_TIME_MAX};
 use crate::types::Origin;
 use crate::vfs::Vfs;
 
@@ -129,11 +130,16 @@ impl Vfs {
             let waited = now - *piece.awaited_since.get_or_insert(now);
             first.set(Some(piece));
             let has_ended = self.has_call_ended(pages, piece).await || self.is_no_append(piece).await;
+            // The rest, or the errand that would show the call's end, waits for such a write-back, and that may wait for this save.
+            let may_be_circle =
+                waiter == Waiter::Save && waited >= PATIENCE && !pages.writing.stores.unanswered().is_empty();
             if first.get().is_none_or(|it| (it.thread, it.end) != (piece.thread, piece.end)) {
                 in_line = Some((piece.end, self.take_lock(pages)));
             } else if has_ended {
                 first.set(None);
-            } else if waited >= STARVATION_TIME_MAX && waiter != Waiter::Recall && pages.is_changing() {
+            } else if may_be_circle
+                || waited >= STARVATION_TIME_MAX && waiter != Waiter::Recall && pages.is_changing()
+            {
                 if waiter == Waiter::Save {
                     first.update(|it| {
                         it.map(|it| FirstPiece { awaited_since: None, is_saved_apart: true, ..it })
