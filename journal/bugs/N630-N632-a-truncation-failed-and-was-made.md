@@ -32,6 +32,14 @@ The keeper has half a second. On four busy cores it hid 500 adjacent pages in 0.
 So it stops at 2,048 threads, or at 256 after 0.2 s. From Linux 6.16, a truncation beside hundreds of dirty pages can thus still be refused. It gives `EINTR` only if no node has taken it, and otherwise `EIO`, as in a crash.
 To leave the pages in sight instead would give old bytes with no error.
 
+A second look found no cure, and built none:
+
+| Cure | Why not |
+|---|---|
+| Refuse each truncation beside dirty pages in a way that Linux repeats, so that they are written back first | It repeats only calls by path, after `ESTALE`, and not `ftruncate`. A FUSE answer cannot carry `ERESTARTSYS`. |
+| Hide many pages with one drop | It unmaps them all, but locks only the first. The others can be mapped again. |
+| Allow no more dirty pages than can be hidden | That is about 2 MiB, and scattered stores are 20 times slower under 4 MiB. |
+
 ## Wrong guesses
 - That step 1 was all. With it alone every program lost its stores, which led to step 2.
 - That a drop which has taken 1 ms is stuck. On a busy host some had only lost their core, each became 16 more, and the keeper ran out of threads over 16 dirty pages. A drop is now split only if `/proc` shows it asleep.

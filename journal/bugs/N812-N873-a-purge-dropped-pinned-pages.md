@@ -19,7 +19,8 @@ A missing request does not say which file it was for, so a purge dropped all pag
 4. The rest are compared with the file, by checksums. One that differs is dropped, unless it is held, or has become dirty. Direct input is always one or the other.
 
 A purge no longer holds the answers to write-backs, since it no longer unmaps a busy storer's other pages.
-For N873, a file that has had no write is now purged at any `close` within a second of a missing request. That covers `exit`, and `execve` with `O_CLOEXEC`.
+For N873, a file that has had no write is now purged at any `close` within a second of a missing request, and at any later one by a program that is ending. That covers `exit`, and `execve` with `O_CLOEXEC`.
+At first only the second counted, and the case showed the bug in one run of 50. It had not waited for the program's end, which is the likely cause. But a large program can take longer than that to close its files, so we mended both.
 
 ## What else we considered
 None of these was built.
@@ -35,13 +36,14 @@ None of these was built.
 
 ## Cost
 Mapped pages now stay, but are read once more, from the node's cache or the stores, at each purge. Reads and closes of that file wait meanwhile. With 32 MiB mapped, on a busy host, the next `close` took 118 to 174 ms where it had taken 13 to 15, and the next scan of the mapping 0.3 ms where it had taken 46 to 56.
-Each purge of a file with mapped pages takes two short-lived processes for each 64 MiB that has any. A `close` within a second of a stranger's kill now empties an unwritten file's cache once, and breaks its write lease (N483). No format changes.
+Each purge of a file with mapped pages takes two short-lived processes for each 64 MiB that has any. Such a `close` after a stranger's kill now empties an unwritten file's cache once, and breaks its write lease (N483). No format changes.
 
 ## What is left
 - **Before Linux 6.5** there is no `cachestat`, so step 2 drops all ranges that have no filled page. It first holds fills until their readers stand still. A read that begins to fault pages in during that very drop can still lose input. To leave those ranges alone would bring N500 back, which takes much less.
 - All pages are dropped as before if the file cannot be opened, as under a write lease; if the node is not root; and before Linux 6.5 for a file of over 256 GiB.
 - A page that differs and is held stays, if the file has had stores. So a killed write's bytes can stay in a page that a pipe holds.
 - **N811:** a thread dies by `execve` in a file's first write, and the descriptor stays open. To purge unwritten files too would cure it, but breaks idle holders' leases (N832), and stalls a node with thousands of open files (N834).
+- The bytes of a thread that dies by `execve` in a first write also stay if the old program takes over a second to close the file.
 - **N751** is as before. Its fill must be answered with the page locked, and the only answer that keeps the stores is a refusal. The node cannot get there first, since that fill can be the first that it hears of the kill.
 
 ## Tests

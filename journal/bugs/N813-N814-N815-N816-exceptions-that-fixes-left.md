@@ -10,3 +10,11 @@ Each fix had written what it does not cure into the manual, as a limit. But the 
 | N814 | P7 | A failed mapping uses the pages that others bring in | [N600](N600-a-failed-descriptor-dropped-others-stores.md) |
 | N815 | P16 | A program that cannot be looked at counts as a lost lock's holder | [N625](N625-N684-a-look-waits-for-an-execve.md) |
 | N816 | P14 | A silent shard keeps all snapshots, and a shard's reserve takes in small deletions | [N610](N610-N611-N612-N614-N615-N650-N651-J7-full-disks-erase-the-history.md) |
+
+## N813 and N814 have since been shown
+Both are still open. These cures were weighed, and none was built.
+
+**N813.** With the flag set by `fcntl`, 65 of 2,794 reads mixed two versions (`direct_read_beside_another_machines_saves.py fcntl`). Linux compares the position with the size after our short answer, and tells nobody when it has.
+The rule for padded pages would fit: no size rises until 100 ms after such an answer, and the reader is hurried meanwhile. But every save that lengthens the file would then wait that long beside one such reader, and a reader that is stopped would still mix.
+
+**N814.** `failed_mappers.rs` shows it in the model. A page is shared by all mappings of an inode, and Linux maps one that is there without asking. So the failed mapping can be refused only by retiring the vnode, which fails the readers that have it open too. That is worse than the bug.

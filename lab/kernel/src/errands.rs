@@ -348,11 +348,6 @@ impl Kernel for Linux {
         (!self.ended_errands.borrow().contains(&thread)).then_some(process)
     }
 
-    /// A writer that is killed shares its descriptors, and so closes none.
-    fn has_died_of_signal(&self, _: u32) -> bool {
-        false
-    }
-
     /// A program that is in no call may as well have exited.
     fn has_ended(&self, thread: u32) -> bool {
         !self.system_calls.borrow().contains_key(&thread)

@@ -75,6 +75,8 @@ def kill_a_write(cluster: Cluster, owner: Program, writer: Program, copier: Prog
     os.kill(node, signal.SIGCONT)
     if is_in_page == "waits":
         owner.end()
+    if EXITS:
+        writer(f"os.waitpid({job}, 0)")
     if "copy" in sys.argv:
         say("the copy gives", copier.end() if copied == "waits" else copied)
     return is_in_page == ord("k")

@@ -9,7 +9,7 @@
 //! one of them is refused unless the page is known to be clean.
 //!
 //! A purge [spares](super::surveys) the pages that programs use, but it empties the rest of the cache, and breaks a lease. So a file
-//! that has had no such write is only doubted for a moment, and is purged if it is closed meanwhile, or later by a killed program.
+//! that has had no such write is only doubted for a moment, and is purged if it is closed meanwhile, or later by a program as it ends.
 
 use std::cell::{Cell, RefCell};
 use std::collections::BTreeSet;
@@ -180,7 +180,7 @@ impl Vfs {
     pub(super) async fn remove_remnants(&self, pages: &Rc<FilePages>, closer: u32) {
         let remnants = &pages.writing.remnants;
         // An `exit` or `execve` kills a program's other threads too.
-        let may_be_writer = || remnants.suspicions.get() > 0 || self.kernel.has_died_of_signal(closer);
+        let may_be_writer = || remnants.suspicions.get() > 0 || self.kernel.has_ended(closer);
         if remnants.may_lack_first_write.get() && may_be_writer() {
             self.purge(pages);
         }
