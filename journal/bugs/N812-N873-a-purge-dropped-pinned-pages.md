@@ -36,7 +36,7 @@ None of these was built.
 
 ## Cost
 Mapped pages now stay, but are read once more, from the node's cache or the stores, at each purge. Reads and closes of that file wait meanwhile. With 32 MiB mapped, on a busy host, the next `close` took 118 to 174 ms where it had taken 13 to 15, and the next scan of the mapping 0.3 ms where it had taken 46 to 56.
-Each purge of a file with mapped pages takes two short-lived processes for each 64 MiB that has any. Such a `close` after a stranger's kill now empties an unwritten file's cache once, and breaks its write lease (N483). No format changes.
+Each purge of a file with mapped pages takes two short-lived processes for each GiB that has any. Before Linux 6.5 it takes one for each GiB of the file, and holds fills for 5 to 20 ms. Such a `close` after a stranger's kill now empties an unwritten file's cache once, and breaks its write lease (N483). No format changes.
 
 ## What is left
 - **Before Linux 6.5** there is no `cachestat`, so step 2 drops all ranges that have no filled page. It first holds fills until their readers stand still. A read that begins to fault pages in during that very drop can still lose input. To leave those ranges alone would bring N500 back, which takes much less.

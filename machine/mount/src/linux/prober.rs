@@ -8,10 +8,10 @@ use std::fs::File;
 use std::io::{self, IoSlice, IoSliceMut, PipeReader, Write};
 use std::mem::{self, MaybeUninit};
 use std::os::fd::{AsFd, AsRawFd, BorrowedFd, OwnedFd};
-use std::ptr;
+use std::{ptr, slice};
 
 use rustix::io::retry_on_intr;
-use rustix::mm::{Advice, MapFlags, ProtFlags, madvise, mmap};
+use rustix::mm::{Advice, MapFlags, ProtFlags, madvise, mmap, mmap_anonymous};
 use rustix::net::{
     AddressFamily, RecvAncillaryBuffer, RecvAncillaryMessage, RecvFlags, SendAncillaryBuffer,
     SendAncillaryMessage, SendFlags, SocketFlags, SocketType, recvmsg, sendmsg, socketpair,
@@ -36,7 +36,7 @@ pub(super) enum Question {
     WhatTheyHold,
 }
 
-pub(super) const WINDOW_BYTES: u64 = 64 << 20;
+pub(super) const WINDOW_BYTES: u64 = 1 << 30;
 pub(super) const END: u64 = u64::MAX;
 
 /// A question is sent as the sum of its number and its page's offset. It comes with the file, and with a pipe for the answer.
@@ -116,15 +116,17 @@ fn probe(file: OwnedFd, question: u64, page_bytes: usize, tell: OwnedFd) -> io::
 
 #[expect(unsafe_code)]
 fn list(file: OwnedFd, start: u64, shows_bytes: bool, page_bytes: usize, mut tell: File) -> io::Result<()> {
-    let (len, mut are_filled) = (WINDOW_BYTES as usize, [0; WINDOW_BYTES as usize / PAGE_BYTES]);
-    // SAFETY: the mapping is new and is touched only by the kernel, and `mincore` writes one byte for each of its pages.
-    let window = unsafe {
+    let (len, pages) = (WINDOW_BYTES as usize, WINDOW_BYTES as usize / page_bytes);
+    // SAFETY: both mappings are new. Only the kernel touches the file's, and `mincore` writes one byte for each of its pages.
+    let (window, are_filled) = unsafe {
         let window = mmap(ptr::null_mut(), len, ProtFlags::READ, MapFlags::PRIVATE, &file, start)?;
+        let bytes =
+            mmap_anonymous(ptr::null_mut(), pages, ProtFlags::READ | ProtFlags::WRITE, MapFlags::PRIVATE)?;
         madvise(window, len, Advice::Random)?;
-        if libc::mincore(window, len, are_filled.as_mut_ptr()) != 0 {
+        if libc::mincore(window, len, bytes.cast()) != 0 {
             return Err(io::Error::last_os_error());
         }
-        window
+        (window, slice::from_raw_parts(bytes.cast::<u8>(), pages))
     };
     for at in (0..len).step_by(PAGE_BYTES).filter(|at| are_filled[at / page_bytes] & 1 == 1) {
         // SAFETY: the page is within the mapping. If the file has lost it, the kernel writes nothing, and reports `EFAULT`.

@@ -17,7 +17,7 @@ use super::{Errands, caches};
 /// It has one number on all machines that larkfs runs on.
 const SYS_CACHESTAT: libc::c_long = 451;
 /// Without `cachestat` each window takes a process, even in the holes of a sparse file.
-const BLIND_WINDOWS_MAX: u64 = 4096;
+const BLIND_WINDOWS_MAX: u64 = 256;
 const OFFSET_END: u64 = 1 << 63;
 
 pub(super) fn evict_the_rest(errands: &Errands, file: BorrowedFd) -> io::Result<UsedPages> {
