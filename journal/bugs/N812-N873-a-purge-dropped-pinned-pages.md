@@ -20,7 +20,9 @@ A missing request does not say which file it was for, so a purge dropped all pag
 
 A purge no longer holds the answers to write-backs, since it no longer unmaps a busy storer's other pages.
 For N873, a file that has had no write is now purged at any `close` within a second of a missing request, and at any later one by a program that is ending. That covers `exit`, and `execve` with `O_CLOEXEC`.
-At first only the second counted, and the case showed the bug in one run of 50. It had not waited for the program's end, which is the likely cause. But a large program can take longer than that to close its files, so we mended both.
+
+**A wrong guess.** N873's case showed the bug in one run of 50. We blamed the case, which had not waited for the program's end, and the second, which was then the only rule. It came again with both mended.
+Step 4 looked only once whether a page is held, and Linux holds one for a moment while a mapping of it goes, as that of the node's own probe did. Now the probe lets go before it answers, and a held page is looked at again for a second. We inferred that cause, and did not trace it. RUNS
 
 ## What else we considered
 None of these was built.
@@ -41,7 +43,7 @@ Each purge of a file with mapped pages takes two short-lived processes for each 
 ## What is left
 - **Before Linux 6.5** there is no `cachestat`, so step 2 drops all ranges that have no filled page. It first holds fills until their readers stand still. A read that begins to fault pages in during that very drop can still lose input. To leave those ranges alone would bring N500 back, which takes much less.
 - All pages are dropped as before if the file cannot be opened, as under a write lease; if the node is not root; and before Linux 6.5 for a file of over 256 GiB.
-- A page that differs and is held stays, if the file has had stores. So a killed write's bytes can stay in a page that a pipe holds.
+- A page that differs and is held for a second stays, if the file has had stores. So a killed write's bytes can stay in a page that a pipe holds.
 - **N811:** a thread dies by `execve` in a file's first write, and the descriptor stays open. To purge unwritten files too would cure it, but breaks idle holders' leases (N832), and stalls a node with thousands of open files (N834).
 - The bytes of a thread that dies by `execve` in a first write also stay if the old program takes over a second to close the file.
 - **N751** is as before. Its fill must be answered with the page locked, and the only answer that keeps the stores is a refusal. The node cannot get there first, since that fill can be the first that it hears of the kill.

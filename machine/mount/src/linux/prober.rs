@@ -134,6 +134,8 @@ fn list(file: OwnedFd, start: u64, shows_bytes: bool, page_bytes: usize, mut tel
             tell.write_all(&(start + at as u64).to_ne_bytes())?;
         }
     }
+    // SAFETY: nothing refers to the window. Its pages would count as held while this process ends.
+    unsafe { madvise(window, len, Advice::LinuxDontNeed)? };
     tell.write_all(&[0; PAGE_BYTES][..if shows_bytes { PAGE_BYTES } else { 0 }])?;
     tell.write_all(&END.to_ne_bytes())
 }

@@ -24,6 +24,7 @@ const DROPS_AT_ONCE_MAX: usize = 16;
 /// Long enough for a program to use up what has been read ahead.
 const QUIET_TIME: Duration = Duration::from_millis(5);
 const QUIET_LOOKS_MAX: usize = 4;
+const HOLD_TIME_MAX: Duration = Duration::from_secs(1);
 
 /// What has become of a file's pages since its survey began, if one is under way.
 #[derive(Default)]
@@ -81,9 +82,7 @@ impl Vfs {
         self.receive_dirty_pages(pages).await?;
         let checksums = self.kernel.checksums(pages.vnode(), survey.unchanged(filled)).await?;
         let differing = self.differing(pages, &checksums).await;
-        let remnants = self.without_direct_input(pages, differing).await?;
-        self.drop_pieces(pages, remnants).await;
-        Some(())
+        self.drop_unless_pinned(pages, differing).await
     }
 
     /// A drop that meets a fill goes on once that has been answered, and could then take pages that have just been pinned. So
@@ -138,24 +137,31 @@ impl Vfs {
     }
 
     /// A page is made dirty as it is pinned, and again before it is let go. Between those, a write-back can have cleaned it.
-    async fn without_direct_input(
-        &self,
-        pages: &FilePages,
-        differing: Vec<Range<u64>>,
-    ) -> Option<Vec<Range<u64>>> {
-        let (survey, mut free) = (&pages.writing.remnants.survey, Vec::new());
-        if differing.is_empty() {
-            return Some(differing);
-        }
-        self.receive_dirty_pages(pages).await?;
-        for page in survey.unchanged(differing) {
-            if !(pages.writing.stores.have_come()
-                && self.kernel.is_page_held(pages.vnode(), page.start).await)
-            {
-                free.push(page);
+    ///
+    /// Linux also holds a page for a moment, as when a mapping of it goes. So only one that stays held is taken for pinned.
+    async fn drop_unless_pinned(&self, pages: &Rc<FilePages>, mut differing: Vec<Range<u64>>) -> Option<()> {
+        let (survey, began, mut pause) = (&pages.writing.remnants.survey, self.host.now(), QUIET_TIME);
+        while !differing.is_empty() && self.host.now() - began < HOLD_TIME_MAX {
+            self.receive_dirty_pages(pages).await?;
+            let (mut held, mut free) = (Vec::new(), Vec::new());
+            for page in survey.unchanged(differing) {
+                let may_be_pinned = pages.writing.stores.have_come();
+                match may_be_pinned && self.kernel.is_page_held(pages.vnode(), page.start).await {
+                    true => held.push(page),
+                    false => free.push(page),
+                }
             }
+            if !free.is_empty() {
+                self.receive_dirty_pages(pages).await?;
+                self.drop_pieces(pages, survey.unchanged(free)).await;
+            }
+            if !held.is_empty() {
+                self.host.meters().add("mount_purges_delayed", 1);
+                self.host.sleep(pause).await;
+                pause *= 2;
+            }
+            differing = held;
         }
-        self.receive_dirty_pages(pages).await?;
-        Some(survey.unchanged(free))
+        Some(())
     }
 }
