@@ -27,8 +27,12 @@ const NO_LAPSE: u64 = u64::MAX;
 pub(crate) struct Recovery {
     /// How often the bar has been set with no lapse.
     bars: Cell<u64>,
-    /// With the least size that each has had.
-    outgrown: RefCell<BTreeMap<Vnode, (u64, [Option<Noted>; 2])>>,
+    outgrown: RefCell<BTreeMap<Vnode, Outgrown>>,
+}
+
+struct Outgrown {
+    least_size: u64,
+    _noted: [Option<Noted>; 2],
 }
 
 impl Vfs {
@@ -120,9 +124,15 @@ impl Vfs {
 
     fn note_rise(&self, pages: &FilePages, Range { start, end }: Range<u64>) {
         let (vnode, mut outgrown) = (pages.vnode(), self.recovery.outgrown.borrow_mut());
-        if start < end && !self.has_caught_up(pages) && outgrown.get(&vnode).is_none_or(|it| start < it.0) {
+        if start < end
+            && !self.has_caught_up(pages)
+            && outgrown.get(&vnode).is_none_or(|it| start < it.least_size)
+        {
             let notes = [Note::OutgrownFrom(vnode, start), Note::Outgrown(vnode)];
-            outgrown.insert(vnode, (start, notes.map(|it| self.lapses.notes.write(&it))));
+            outgrown.insert(
+                vnode,
+                Outgrown { least_size: start, _noted: notes.map(|it| self.lapses.notes.write(&it)) },
+            );
         }
     }
 }
