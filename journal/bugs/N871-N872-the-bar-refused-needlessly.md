@@ -19,7 +19,7 @@ So the node notes from which size the file has grown (`Note::OutgrownFrom`), and
 
 **Cost.** A program that makes one call, has not asked for the size first, and takes a short count for the end now gets a prefix where it got `EPERM`. `cp`, Rust, Go and Python all go on until 0. One more look at `/proc`, only for a copy of a file that has grown. Beside a node of level 8, all of the file counts as growth, as before.
 
-**What is left of K51.** A call that begins at the old end or beyond, which includes any copy of a file that was empty.
+**What is left of K51.** A call that begins at the old end or beyond, which includes any copy of a file that was empty. The same record, run again, had one such refusal in 11 restarts.
 
 ## N871: no thread for a call
 **Cause.** Each call at the bar has a thread, and one for which none could be started was refused.
