@@ -133,6 +133,7 @@ The *first audit of the code* is the [hostile reading of `d214d2e`](../open-bugs
 - [W11](W11-mounts-that-cannot-keep-the-promises.md): A node that could not see its callers gave wrong answers.
 - [W12](W12-long-reads-and-removed-directories.md): Four differences from a local disk.
 - [W13](W13-old-paths.md): `getcwd` gave the path from before a move.
+- [N870](N870-two-errands-lent-one-name.md): A name outlived its file, when two errands were lending it.
 - [W14](W14-sizes-after-two-pauses.md): `lseek(SEEK_END)` gave a size near 2^63 after two pauses.
 - [W15](W15-zeroes-during-a-clean-stop.md): `sendfile` gave zeroes during a clean stop.
 - [W16](W16-a-cached-acl.md): `getxattr` gave an old ACL.

@@ -5,7 +5,7 @@
 //! reached only through its directory's gate. That stays shut from the loss of a name's token until the loan is revoked.
 
 use std::cell::{Cell, RefCell};
-use std::collections::{BTreeMap, VecDeque};
+use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use std::ops::RangeInclusive;
 use std::rc::Rc;
 use std::time::Duration;
@@ -34,8 +34,8 @@ pub(crate) struct Loans {
     lent: RefCell<BTreeMap<Place, (Vnode, Instant)>>,
     /// The first is being lent, or will be at its time.
     waiting: RefCell<VecDeque<(Vnode, Instant)>>,
-    /// Those whose errand has been given a timeout, and may not have taken it in.
-    in_transit: RefCell<BTreeMap<Vnode, ErrandId>>,
+    /// The errands that have been given a timeout, and may not have taken it in. One vnode can have several.
+    in_transit: RefCell<BTreeSet<(Vnode, ErrandId)>>,
     /// How many loans are being revoked in each directory.
     revoking: RefCell<BTreeMap<Vnode, usize>>,
     /// Whether those of an earlier process are, in whichever directories.
@@ -52,6 +52,11 @@ impl Loans {
 
     pub async fn revoked_in(&self, dir: Vnode) {
         self.changed.wait_until(|| !self.is_revoking_in(dir)).await
+    }
+
+    fn carriers_of(&self, vnode: Vnode) -> Vec<ErrandId> {
+        let all = self.in_transit.borrow();
+        all.range((vnode, ErrandId(0))..=(vnode, ErrandId(u64::MAX))).map(|&(_, errand)| errand).collect()
     }
 
     pub fn inherited(&self, file: Vnode) -> Option<Place> {
@@ -102,12 +107,12 @@ impl Vfs {
             path.insert(0, name);
             from = dir;
         }
+        let (errand, _given_up) = self.errands.begin(Errand::Lend(vnode));
         if from == Vnode::ROOT {
-            let (errand, _given_up) = self.errands.begin(Errand::Lend(vnode));
             self.kernel.walk(errand, from, &path).await;
         }
         self.vnodes.get(vnode, |known| known.sightings = 0);
-        let was_given_timeout = self.loans.in_transit.borrow_mut().remove(&vnode).is_some();
+        let was_given_timeout = self.loans.in_transit.borrow_mut().remove(&(vnode, errand));
         self.loans.changed.notify();
         let is_lent =
             |known: &mut Known| known.place().is_some_and(|it| self.loans.lent.borrow().contains_key(it));
@@ -132,7 +137,7 @@ impl Vfs {
             self.lapses.note_lent(vnode, Some(place));
         }
         self.loans.lent.borrow_mut().insert(place.clone(), (vnode, self.host.now() + LOAN));
-        self.loans.in_transit.borrow_mut().insert(vnode, errand);
+        self.loans.in_transit.borrow_mut().insert((vnode, errand));
         LOAN
     }
 
@@ -195,13 +200,12 @@ impl Vfs {
         }
         let vfs = self.shared();
         self.host.spawn(async move {
-            let Loans { in_transit, revoking, changed, .. } = &vfs.loans;
+            let Loans { revoking, changed, .. } = &vfs.loans;
+            let carriers = || vnodes.iter().flat_map(|&vnode| vfs.loans.carriers_of(vnode));
             // An errand that has thrown its answer away may wait for the lock of somebody at this gate.
-            let has_arrived =
-                |vnode| in_transit.borrow().get(vnode).is_none_or(|&it| vfs.kernel.awaits_lock(it));
-            let are_back = || !vnodes.iter().any(|vnode| in_transit.borrow().contains_key(vnode));
+            let are_back = || carriers().next().is_none();
             while vfs.host.timeout(STUCK_AFTER, changed.wait_until(are_back)).await.is_err()
-                && !vnodes.iter().all(has_arrived)
+                && !carriers().all(|errand| vfs.kernel.awaits_lock(errand))
             {}
             vfs.kernel.expire_names(vnodes).await;
             let mut revoking = revoking.borrow_mut();

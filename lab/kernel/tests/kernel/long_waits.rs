@@ -31,6 +31,24 @@ fn an_errand_that_is_stalled_with_a_loan_keeps_no_old_name_alive() {
     assert_eq!(looks.map(|it| it.take()), [Some(Some(Refusal::NotFound.into())); 100]);
 }
 
+/// N870. A name that the kernel has forgotten and found again is in line for two errands.
+#[test]
+fn nor_does_one_that_a_second_errand_for_that_name_has_passed() {
+    let (world, [there, .., here]) = cluster();
+    there.save("draft", "frame");
+    let stop = here.linux.stop_borrowers();
+    for _ in 0..2 {
+        here.linux.reclaim();
+        (0..2).for_each(|_| _ = here.run(async |it| it.stat("draft").await.unwrap()));
+    }
+    assert!(world.run_until(LEASE_ENDS, || stop.is_reached()));
+    there.run(async |it| it.rename("draft", "final", RenameMode::Replace).await.unwrap());
+    world.run_for(LEASE_ENDS);
+    drop(stop);
+    world.run_for(Duration::from_millis(10));
+    assert_eq!(here.run(async |it| it.stat("draft").await.err()), Some(Refusal::NotFound.into()));
+}
+
 #[test]
 fn a_mover_waits_for_its_turn_however_long_that_takes() {
     let (world, [there, .., here]) = cluster();
