@@ -51,11 +51,15 @@ pub struct Config {
     // traffic. A cap of 10 MB/s gave 10.1 and 10.8; what users gain was not measured (journal/operations.md).
     /// Bytes a second that this node may move for repair, scrubbing and cleaning.
     pub background_rate: Option<NonZeroU64>,
+    /// The share of tokens on names and attributes that its managers withhold at random. That must never change an answer, and
+    /// tests raise it from zero to show so.
+    pub withheld_share: f64,
 }
 
 impl Config {
     pub fn new(settings: Settings, cache_bytes: usize) -> Config {
-        Config { settings, cache_bytes, scrub_period: larkfs_repair::SCRUB_PERIOD, background_rate: None }
+        let scrub_period = larkfs_repair::SCRUB_PERIOD;
+        Config { settings, cache_bytes, scrub_period, background_rate: None, withheld_share: 0.0 }
     }
 }
 
@@ -103,7 +107,7 @@ impl Node {
         let membership = larkfs_council::start(rpc, config.settings).await?;
         let view = membership.view();
         membership.replicas().scrub_every(config.scrub_period);
-        let managers = Managers::start(&view, &membership.replicas());
+        let managers = Managers::start(&view, &membership.replicas(), config.withheld_share);
         let open_store = || Store::open(&view, capacity_bytes);
         let opened = if restart::is_under_way(&view) { None } else { Some(open_store().await?) };
         let (log, cache) = (Log::start(&view), Cache::start_without_store(&view, config.cache_bytes));

@@ -14,6 +14,7 @@ use larkfs_world::{Computer, World};
 pub const LEASE_ENDS: Duration = Duration::from_secs(6);
 pub const ARTIST: u32 = 1000;
 pub const STORES: usize = 5;
+const WITHHELD_SHARE: f64 = 0.3;
 
 pub struct Workstation {
     pub computer: Computer,
@@ -51,10 +52,19 @@ pub fn cluster_of(
     kernel: larkfs_kernel::Settings,
     host_of: fn(&Computer) -> Host,
 ) -> (World, Vec<Workstation>) {
+    cluster_withholding(0.0, count, kernel, host_of)
+}
+
+fn cluster_withholding(
+    withheld_share: f64,
+    count: usize,
+    kernel: larkfs_kernel::Settings,
+    host_of: fn(&Computer) -> Host,
+) -> (World, Vec<Workstation>) {
     let world = World::new(kernel.seed);
     let computers = world.add_computers(count);
     let stations = Vec::from_iter((0..count).map(|index| {
-        let config = config(index, &computers[0]);
+        let config = Config { withheld_share, ..config(index, &computers[0]) };
         let (computer, rpc) = (computers[index].clone(), computers[index].rpc());
         let kernel = larkfs_kernel::Settings { seed: world.random().u64(..), ..kernel };
         let linux = Linux::new(&host_of(&computer), kernel);
@@ -124,12 +134,16 @@ impl Workstation {
     }
 }
 
-/// Runs a test on both kernels, with threads that are preempted at random.
+/// Runs a test on both kernels, with threads that are preempted at random. Two seeds in eight are run again with managers that
+/// withhold tokens at random.
 pub fn for_each_seed_with(stall_max: Duration, test: impl Fn(&World, &[Workstation], &mut fastrand::Rng)) {
     with_each_seed(|seed| {
-        let (world, stations) =
-            cluster_with(larkfs_kernel::Settings { seed, is_recent: seed % 2 == 1, stall_max });
-        test(&world, &stations, &mut world.random())
+        let kernel = larkfs_kernel::Settings { seed, is_recent: seed % 2 == 1, stall_max };
+        for withheld_share in [0.0].into_iter().chain((seed % 8 < 2).then_some(WITHHELD_SHARE)) {
+            eprintln!("seed {seed}, with a share of {withheld_share} of the tokens withheld");
+            let (world, stations) = cluster_withholding(withheld_share, STORES, kernel, Computer::host);
+            test(&world, &stations, &mut world.random())
+        }
     })
 }
 
