@@ -116,6 +116,7 @@ Read these first. The rest of this page indexes the other entries.
 - [token-table.md](token-table.md): A grant takes one bit, and changes of owner go only to the nodes that have seen the file, so neither cost grows much with the cluster.
 - [directory-times.md](directory-times.md): Readers time their own copies of a busy directory's attributes, so those lag by under a second through any fault.
 - [lock-lines.md](lock-lines.md): Waiters stand in a line that only decides who asks the log first, and a file's tokens pass on with its lock.
+- [lulls.md](lulls.md): Browsers of a busy directory hold no tokens. Its manager holds changes back for a moment instead.
 - [lost-locks.md](lost-locks.md): A lost lock stops every write that may rely on it, and two upgrades of one lock no longer wait for ever.
 - [lock-holders.md](lock-holders.md): A lost lock stops its holders and not their user. Each descriptor is asked which handle it is.
 

@@ -1,24 +1,17 @@
-# N694: listing a busy directory is slow, and holds its writers up
+# N694: listing a busy directory was slow, and held its writers up
 
-Found by an independent run of 600 nodes with uneven traffic, at 40c8c4e3. **It is open.**
+Found by an independent run of 600 nodes with uneven traffic, at 40c8c4e3.
 
-**How it shows.** 100 machines listed and `stat`ed directories of about 300 frames every 5 s. A listing took 3.7 s at the median and 46 s at worst, and the p99 of publishing a frame went from 2.1 s to 8.8. In one directory, 158 frames stood still until a browser's lease had ended.
+**How it showed.** 100 machines listed and `stat`ed directories of about 300 frames every 5 s. A listing took 3.7 s at the median and 46 s at worst, and the p99 of publishing a frame went from 2.1 s to 8.8. In one directory, 158 frames stood still until a browser's lease had ended.
 
 **Causes.**
-1. A listing asks once or twice for every name, one after the other: 273 questions for 200 names, against 3 in a quiet directory. Each `stat dir/name` makes the kernel check `dir`, which the node takes for a `stat` of the directory, so it asks for its times (`vfs/attributes.rs`). And a page of under 256 names brings no tokens for them (`manager/ask.rs`).
-2. Those questions count as bursts, which earn the browser the directory's Times and Listing. Every change must then recall them, so one slow browser stops every writer.
+1. A listing asked once or twice for every name, one after the other: 273 questions for 200 names, against 3 in a quiet directory. Each `stat dir/name` makes the kernel check `dir`, which the node must take for a `stat` of the directory, so it asked for its times (`vfs/attributes.rs`). And a page of under 256 names brought no tokens for them (`manager/ask.rs`).
+2. Those questions counted as bursts, which earned the browser the directory's Times and Listing. Every change then had to recall them, so one slow browser stopped every writer.
+3. Each `unlink` recalled its file from every browser that had seen it.
 
-**Proposed cure.** A prototype had two parts, and was not committed. With *walks*, a `GETATTR` that the thread's kernel stack shows to be a check of rights needs no times. With *names*, a page of a busy directory brings its names' tokens. Each figure is of one run on real nodes.
+**Fix.** A browser of such a directory holds no tokens. It goes by a glance, during which the manager holds changes back for a time that ends by the clock. [lulls.md](../lulls.md) has the design, the figures, the costs and what is left. It needs level 9.
 
-| 200 names | 40c8c4e3 | Walks | Names | Both |
-|---|---|---|---|---|
-| Questions for a listing | 113 | 59 | 84 | 26 |
-| A browser's pauses of 0.8 s that stopped all renders, of 20 | 12 | 1 | 12 | 0 |
-| A listing among 20 browsers, with a round trip of 2.5 ms, s | 1.06 | | | 0.17 |
+**Tests.** `browsers.rs` in the model of Linux counts a listing's questions and a frame's recalls, with 100 and 1,000 names. `browsers_of_a_busy_directory_see_nothing_old` checks each answer amid changes and cuts.
+On real nodes, the two cases of `frames_are_listed.py`.
 
-Walks need `/proc/PID/stack` and the name of a function in Linux, and the model of Linux does not cover them. An `unlink` must still wait for the slowest machine that has seen the file.
-
-**What failed, and a lead.** A third part withheld Times and Listing for 2 s after each change. It gained little, and failed four tests of speed. It also made `walks_see_no_old_name` fail, with seed 7 and no other of 308: a `stat` showed a file that had been replaced before the call began, while its directory was being moved.
-Withholding a token should always be safe, so the cause may be in the product as it is. **That has not been traced.**
-
-**Tests.** The two cases of `frames_are_listed.py`.
+A prototype's wrong answer, which this entry used to list as a lead, was [N870](N870-two-errands-lent-one-name.md).

@@ -491,6 +491,8 @@ The *first audit of the code* is the [hostile reading of `d214d2e`](../open-bugs
 - [N694](N694-listing-a-busy-directory.md): Listing a busy directory is slow, and holds its writers up.
 - [N940](N940-status-hid-standstills.md): Status said only `ok` while calls stood still for minutes.
 - [N696](N696-status-is-degraded-under-load.md): Status said `degraded` under plain load.
+- [N694](N694-listing-a-busy-directory.md): Listing a busy directory was slow, and held its writers up.
+- [N696](N696-status-is-degraded-under-load.md): Status says `degraded` under plain load.
 - [N700](N700-children-count-as-mappings.md): A reader's children hold up a later save.
 - [N702, N834](N702-N834-a-write-walked-all-handles.md): Each cached write walked all open handles.
 - [N730](N730-the-last-release-could-not-be-upgraded.md): The last release could not be upgraded.

@@ -1,6 +1,7 @@
 //! System calls that take paths.
 
 use std::rc::Rc;
+use std::time::Duration;
 
 use larkfs_base::{Bytes, Instant};
 use larkfs_fs::{Attr, Kind, Name, Refusal};
@@ -82,6 +83,10 @@ impl Program {
     /// A step is any place at which its thread can be preempted, also in calls on the files that it has opened.
     pub fn stop_after(&self, steps: usize) -> Stop {
         self.linux.stops.add(self.origin.thread, steps)
+    }
+
+    pub async fn sleep(&self, span: Duration) {
+        self.linux.host.sleep(span).await
     }
 
     /// Linux makes a call a second time after `ESTALE`, and no more.

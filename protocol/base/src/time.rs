@@ -42,7 +42,14 @@ impl Timestamp {
 
     /// It goes back no further than 1970.
     pub fn earlier_by(self, duration: Duration) -> Timestamp {
-        let time = self.since_1970().saturating_sub(duration);
+        Timestamp::after_1970(self.since_1970().saturating_sub(duration))
+    }
+
+    pub fn later_by(self, duration: Duration) -> Timestamp {
+        Timestamp::after_1970(self.since_1970().saturating_add(duration))
+    }
+
+    fn after_1970(time: Duration) -> Timestamp {
         Timestamp { seconds: time.as_secs().try_into().unwrap_or(i64::MAX), nanos: time.subsec_nanos() }
     }
 

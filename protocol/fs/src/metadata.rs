@@ -1,17 +1,19 @@
 //! Finding out about names and inodes: from the session's cache under a valid lease, or else by asking a manager.
 
+mod browsing;
 mod guesses;
 mod predict;
 
 use std::cell::RefCell;
 use std::rc::Rc;
 
-use larkfs_base::{Bytes, Ino};
+use larkfs_base::{Bytes, Ino, Level};
 use larkfs_meta::{
     Answer, Attr, CAPABILITY_XATTR, ChangeId, Data, Entry, Fact, Found, InodeView, Kind, Name, Purpose,
     Query, Refusal, Token, WriteMode,
 };
 
+use self::browsing::Browsing;
 use self::guesses::Guesses;
 use self::predict::Predictor;
 use crate::files::{File, Open, OpenFiles};
@@ -27,12 +29,13 @@ pub(crate) struct Metadata {
     session: Session,
     predictor: Rc<RefCell<Predictor>>,
     guesses: Guesses,
+    browsing: Rc<Browsing>,
 }
 
 impl Metadata {
     pub fn new(files: &OpenFiles, session: &Session) -> Metadata {
-        let (predictor, guesses) = (Rc::default(), Guesses::new(session));
-        Metadata { files: files.clone(), session: session.clone(), predictor, guesses }
+        let (predictor, guesses, browsing) = (Rc::default(), Guesses::new(session), Rc::default());
+        Metadata { files: files.clone(), session: session.clone(), predictor, guesses, browsing }
     }
 
     pub async fn lookup(&self, dir: Ino, name: &[u8]) -> Result<Option<Attr>> {
@@ -88,8 +91,37 @@ impl Metadata {
         if !self.session.is_founded().await {
             return self.getattr(dir).await;
         }
-        Ok(inode_in(self.session.ask(Query::Inode { ino: dir, from: 0, purpose: Purpose::Look }).await, dir)?
-            .attr)
+        if let Some(view) = self.browsing.inode(&self.session, dir) {
+            return Ok(view.attr);
+        }
+        if self.is_browsing(dir)
+            && let Some(attr) = Box::pin(self.times_by_glance(dir)).await
+        {
+            return Ok(attr);
+        }
+        let query = Query::Inode { ino: dir, from: 0, purpose: self.purpose_of_look(dir) };
+        Ok(inode_in(self.session.ask(query).await, dir)?.attr)
+    }
+
+    pub fn walk_by_glance(&self, dir: Ino) -> Option<Attr> {
+        self.browsing.note_walk(dir, self.session.host().now());
+        self.browsing.inode(&self.session, dir).map(|view| view.attr)
+    }
+
+    pub fn is_browsing(&self, dir: Ino) -> bool {
+        self.browsing.takes_glances(dir, self.session.host().now())
+    }
+
+    fn purpose_of_look(&self, ino: Ino) -> Purpose {
+        if self.browsing.concerns(ino, self.session.host().now()) { Purpose::Glance } else { Purpose::Look }
+    }
+
+    pub fn note_opening(&self, ino: Ino) {
+        self.browsing.note_use(|_, _, found| found == ino);
+    }
+
+    pub fn note_changing(&self, dir: Ino, name: &Name) {
+        self.browsing.note_use(|of, found, _| (of, found) == (dir, name));
     }
 
     fn counting_writes(&self, file: &File, mut attr: Attr) -> Attr {
@@ -169,12 +201,13 @@ impl Metadata {
         if !self.session.is_founded().await {
             return if ino == Ino::ROOT { Ok(Rc::new(unborn_root())) } else { Err(Refusal::Stale.into()) };
         }
-        if let Some(view) = self.session.cached_inode(ino, offset) {
+        let glanced = || offset.is_none().then(|| self.browsing.inode(&self.session, ino))?;
+        if let Some(view) = self.session.cached_inode(ino, offset).or_else(glanced) {
             return Ok(view);
         }
         // A directory comes with its listing.
         self.session.wait_if_asked(&Token::Listing(ino)).await;
-        let purpose = if offset.is_some() { Purpose::Read } else { Purpose::Look };
+        let purpose = if offset.is_some() { Purpose::Read } else { self.purpose_of_look(ino) };
         let query = || Query::Inode { ino, from: offset.unwrap_or(0), purpose };
         match self.cached_or_asked(Token::Inode(ino), query, || self.session.cached_inode(ino, offset)).await
         {
@@ -192,8 +225,11 @@ impl Metadata {
             self.predictor.borrow_mut().note_hit(dir, self.session.host().now());
             return Ok((entry, None));
         }
-        let listing = self.predictor.borrow_mut().listing_due(dir, self.session.host().now());
-        if let Some(listing) = listing {
+        if self.is_browsing(dir) {
+            if let Some(finding) = Box::pin(self.find_by_glance(dir, name)).await {
+                return Ok(finding);
+            }
+        } else if let Some(listing) = self.listing_due(dir) {
             Box::pin(self.list(listing)).await;
             self.predictor.borrow_mut().note_entered(dir, self.session.host().now());
         } else {
@@ -225,12 +261,25 @@ impl Metadata {
         if self.session.is_empty().await? {
             return Ok((Vec::new(), true));
         }
-        let query = || Query::List { dir, after: after.cloned(), inodes: true };
+        let wants_files = self.browsing.has_taken_tokens(dir, self.session.host().now());
+        let query = || match self.session.view().map().allows(Level(9)) {
+            true => Query::Browse { dir, after: after.cloned(), wants_files },
+            false => Query::List { dir, after: after.cloned(), inodes: true },
+        };
         let look = || self.session.cached_page(dir, after, CACHED_PAGE_NAMES_MAX);
         match self.cached_or_asked(Token::Listing(dir), query, look).await {
             Ok(page) => Ok(page),
             Err(answer) => match answer.outcome? {
-                Found::Page { entries, last } => Ok((entries, last)),
+                Found::Page { entries, last } => {
+                    if after.is_none() {
+                        self.browsing.end(dir);
+                    }
+                    Ok((entries, last))
+                }
+                Found::Glance { entries, last, .. } => {
+                    self.browsing.note_page(dir, entries.len(), after.is_none(), self.session.host().now());
+                    Ok((entries, last))
+                }
                 _ => Err(Refusal::Invalid.into()),
             },
         }

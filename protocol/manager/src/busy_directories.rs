@@ -20,6 +20,9 @@ use crate::bursts::Bursts;
 const QUIET_TIME: Duration = Duration::from_secs(30);
 /// A node that asks this often in one burst between two changes costs more than its recall would.
 const REFUSALS_MAX: u32 = 16;
+/// A directory is *hot* after so many changes, until there has been none for this long. That outlasts the wait for a lease.
+const HOT_CHANGES_MIN: u32 = 8;
+const HOT_GAP_MAX: Duration = Duration::from_secs(3);
 /// For one shard. Changes in any further directories pay for their recalls.
 const DIRECTORIES_MAX: usize = 4096;
 
@@ -36,6 +39,8 @@ struct Changes {
     last_changer: Option<NodeId>,
     busy_until: Instant,
     busy_for_last_changer_until: Instant,
+    /// How many there have been, each within [`HOT_GAP_MAX`] of the last.
+    streak: u32,
     /// Since the last change.
     refusals: Bursts,
 }
@@ -52,6 +57,8 @@ impl BusyDirectories {
             if std::mem::replace(&mut changes.last_changer, changer) != changer {
                 changes.busy_for_last_changer_until = changes.busy_until;
             }
+            let is_soon = busy_until - changes.busy_until <= HOT_GAP_MAX;
+            changes.streak = if is_soon { changes.streak.saturating_add(1) } else { 1 };
             changes.busy_until = busy_until;
             changes.refusals = Bursts::default();
         } else if must_recall && has_room {
@@ -59,6 +66,7 @@ impl BusyDirectories {
                 last_changer: changer,
                 busy_until,
                 busy_for_last_changer_until: now,
+                streak: 1,
                 refusals: Bursts::default(),
             };
             self.directories.insert(dir, changes);
@@ -71,6 +79,12 @@ impl BusyDirectories {
             .get_mut(&dir)
             .filter(|_| is_busy)
             .is_some_and(|changes| changes.refusals.count(node, now) <= REFUSALS_MAX)
+    }
+
+    /// Whether other nodes keep changing it.
+    pub fn is_hot_for(&self, dir: Ino, node: NodeId, now: Instant) -> bool {
+        self.directories.get(&dir).is_some_and(|changes| changes.streak >= HOT_CHANGES_MIN)
+            && self.is_busy_for(dir, node, now + (QUIET_TIME - HOT_GAP_MAX))
     }
 
     fn is_busy_for(&self, dir: Ino, node: NodeId, now: Instant) -> bool {

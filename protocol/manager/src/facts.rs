@@ -25,6 +25,9 @@ const LISTED_VIEW_BYTES_MAX: usize = 32 * KIB;
 const ITEM_BYTES: usize = 32;
 const ATTR_BYTES: usize = 100;
 
+/// Names in order, and whether they are the directory's last.
+type Page = (Vec<(Name, Entry)>, bool);
+
 /// Facts that are all of one instant.
 pub(crate) struct Facts<'a> {
     manager: &'a Manager,
@@ -103,14 +106,36 @@ impl<'a> Facts<'a> {
         Ok(Found::Leads { entries, more_after })
     }
 
-    pub fn page(&mut self, dir: Ino, after: Option<&Name>, mut inodes: bool) -> Result<Found, Refusal> {
-        let mut entries = self.applied.entries(dir, after, PAGE_ENTRIES_MAX + 1)?;
-        let (mut taken, mut bytes) = (0, 0);
+    pub fn page(&mut self, dir: Ino, after: Option<&Name>, inodes: bool) -> Result<Page, Refusal> {
+        let entries = self.applied.entries(dir, after, PAGE_ENTRIES_MAX + 1)?;
+        Ok(self.fill_page(dir, entries, PAGE_ENTRIES_MAX, |_| inodes.then_some(EXTENTS_LISTED_MAX)))
+    }
+
+    /// See [`Query::Glance`](larkfs_meta::Query::Glance). No lull covers a subdirectory.
+    pub fn glance(&mut self, dir: Ino, from: Option<&Name>, names_max: usize) -> Result<Page, Refusal> {
+        let names_max = names_max.clamp(1, PAGE_ENTRIES_MAX);
+        let mut entries = self.applied.entries(dir, from, names_max + 1)?;
+        if let Some(name) = from {
+            entries.splice(..0, self.applied.entry(dir, name)?.map(|entry| (name.clone(), entry)));
+        }
+        Ok(self.fill_page(dir, entries, names_max, |entry| (entry.kind != Kind::Directory).then_some(0)))
+    }
+
+    /// `entries` has more than `names_max` unless they are the last. `extents_max` is `None` for an inode that is not wanted.
+    fn fill_page(
+        &mut self,
+        dir: Ino,
+        mut entries: Vec<(Name, Entry)>,
+        names_max: usize,
+        extents_max: impl Fn(&Entry) -> Option<usize>,
+    ) -> Page {
+        let (mut taken, mut bytes, mut inodes) = (0, 0, true);
         while let Some((name, entry)) = entries.get(taken)
-            && taken < PAGE_ENTRIES_MAX
+            && taken < names_max
             && bytes < PAGE_BYTES_MAX
         {
-            let view_bytes = if inodes { self.offer_inode(entry.ino, EXTENTS_LISTED_MAX) } else { 0 };
+            let wanted = extents_max(entry).filter(|_| inodes);
+            let view_bytes = wanted.map_or(0, |extents_max| self.offer_inode(entry.ino, extents_max));
             inodes &= view_bytes < LISTED_VIEW_BYTES_MAX;
             // That one view is let in over the bound, so that it leaves room for the names.
             bytes += ITEM_BYTES + name.as_bytes().len() + if inodes { view_bytes } else { 0 };
@@ -119,7 +144,7 @@ impl<'a> Facts<'a> {
         let last = taken == entries.len();
         entries.truncate(taken);
         self.offer_inode(dir, 0);
-        Ok(Found::Page { entries, last })
+        (entries, last)
     }
 }
 

@@ -94,6 +94,9 @@ impl Vfs {
     /// No token covers the times of a directory that others keep changing. Every walk through it sends a `GETATTR`, but
     /// only a `stat` is worth a call to its manager. A few walks ask too, so that a node that makes many is given the token.
     async fn with_times_for(&self, origin: Origin, vnode: Vnode, dir: Attr) -> Result<Attr> {
+        if let Some(exact) = self.client.walk_by_glance(dir.ino) {
+            return Ok(exact);
+        }
         let is_turn = self.vnodes.with(vnode, |known| {
             known.uncovered_walks = (known.uncovered_walks + 1) % WALKS_PER_QUESTION;
             known.uncovered_walks == 0

@@ -2,6 +2,7 @@
 
 mod adoptions;
 mod appends;
+mod browsers;
 mod caching;
 mod cluster;
 mod crowded_logs;

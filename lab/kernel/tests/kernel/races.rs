@@ -321,6 +321,75 @@ fn walks_see_no_old_name_and_no_old_right() {
     });
 }
 
+/// The size of each file in a directory that is large and busy enough to be browsed by glances. Zero is for none.
+type Frames = [u64; FRAMES];
+const FRAMES: usize = 36;
+
+fn rerender(&(mut frames): &Frames, random: &mut Rng) -> Frames {
+    let (largest, size) = (frames.iter().max().copied().unwrap(), &mut frames[random.usize(..8) * 5]);
+    *size = if *size > 0 && random.usize(..3) == 0 { 0 } else { largest + 1 };
+    frames
+}
+
+async fn change_frame(program: Program, old: Frames, new: Frames, mut random: Rng) {
+    let index = old.iter().zip(&new).position(|(old, new)| old != new).unwrap();
+    let (path, bytes) = (format!("frames/{index:02}"), vec![1; new[index] as usize]);
+    if bytes.is_empty() {
+        return program.unlink(&path).await.unwrap();
+    }
+    let is_in_place = old[index] > 0 && random.bool();
+    // The root may be in another shard.
+    let draft = if index % 10 == 0 && random.bool() { "draft" } else { "frames/draft" };
+    let file =
+        program.create(if is_in_place { &path } else { draft }, flags(AccessMode::WriteOnly)).await.unwrap();
+    file.write(0, bytes).await.and(file.close().await).unwrap();
+    if !is_in_place {
+        program.rename(draft, &path, RenameMode::Replace).await.unwrap()
+    }
+}
+
+/// It dawdles, so that lulls end while it is at work.
+async fn browse_frames(program: &mut Program, history: &History<Frames>, random: &mut Rng) {
+    program.list("frames").await.unwrap();
+    for index in 0..FRAMES {
+        if index % 5 == 0 && random.usize(..4) == 0 {
+            program.sleep(Duration::from_micros(100 << random.u32(..11))).await;
+            let (dir, states) = history.during(program.stat("frames")).await;
+            let counts =
+                Vec::from_iter(states.iter().map(|it| it.iter().filter(|&&size| size > 0).count() as u64));
+            let size = dir.unwrap().size;
+            let has_draft = states.len() > 1 && counts.contains(&(size - 1));
+            assert!(counts.contains(&size) || has_draft, "the directory has {size} names, for {counts:?}");
+        }
+        let (found, states) = history.during(program.stat(&format!("frames/{index:02}"))).await;
+        let size = if found == Err(Refusal::NotFound.into()) { 0 } else { found.unwrap().size };
+        let sizes = Vec::from_iter(states.iter().map(|it| it[index]));
+        assert!(sizes.contains(&size), "frame {index} has {size} bytes, for {sizes:?}");
+    }
+}
+
+#[test]
+fn browsers_of_a_busy_directory_see_nothing_old() {
+    let lulls = Cell::new(0);
+    for_each_seed(|world, stations, random| {
+        let (maker, first) = (&stations[random.usize(..5)], [1; FRAMES]);
+        maker.run(async |it| it.mkdir("frames").await.unwrap());
+        // With one, the browsers begin with tokens.
+        let writers = random.usize(1..=3);
+        for index in 0..FRAMES {
+            let mut old = first;
+            old[index] = 0;
+            stations[index % writers]
+                .run(async move |it| change_frame(it, old, first, Rng::with_seed(0)).await);
+        }
+        race((world, stations, random), first, rerender, change_frame, async |it| it, browse_frames);
+        lulls.update(|sum| {
+            stations.iter().fold(sum, |sum, it| sum + it.computer.host().meters().count("manager_lulls"))
+        });
+    });
+    assert!(lulls.get() > 0, "no browser has had a lull");
+}
+
 #[test]
 fn only_one_machine_claims_a_job_by_renaming_it() {
     for_each_seed(|world, stations, random| {

@@ -11,6 +11,17 @@ impl Client {
         self.parts.session.cached_inode(ino, None).map(|view| view.attr)
     }
 
+    /// For each walk through a directory whose times have no token. Gives its exact attributes, if a glance has them.
+    /// The kernel must not keep those.
+    pub fn walk_by_glance(&self, dir: Ino) -> Option<Attr> {
+        self.parts.metadata.walk_by_glance(dir)
+    }
+
+    /// Whether the names in the directory are being found with no tokens.
+    pub fn is_browsing(&self, dir: Ino) -> bool {
+        self.parts.metadata.is_browsing(dir)
+    }
+
     /// Whether tokens cover all of these attributes.
     pub fn is_exact(&self, attr: &Attr) -> bool {
         self.cached_attr(attr.ino) == Some(*attr)

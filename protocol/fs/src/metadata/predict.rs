@@ -148,7 +148,7 @@ impl Predictor {
     }
 
     /// The listing to ask for in place of a lookup, if it is time for one.
-    pub fn listing_due(&mut self, dir: Ino, now: Instant) -> Option<Prediction> {
+    fn listing_due(&mut self, dir: Ino, now: Instant) -> Option<Prediction> {
         let rushed = self.rush.is_on(now);
         let habits = self.habits(dir);
         habits.lookups += u32::from(now >= habits.no_listing_until);
@@ -233,6 +233,13 @@ impl Metadata {
     /// Tells the predictor that this node has changed some `names` of a directory, which then had the attributes `after`.
     pub fn note_change(&self, dir: Ino, names: u64, after: Option<&Attr>) {
         self.predictor.borrow_mut().note_change(dir, names, after, self.session.host().now());
+    }
+
+    pub(super) fn listing_due(&self, dir: Ino) -> Option<Prediction> {
+        let now = self.session.host().now();
+        // Every writer of a busy directory would wait for the listing's token.
+        (!self.browsing.has_taken_tokens(dir, now))
+            .then(|| self.predictor.borrow_mut().listing_due(dir, now))?
     }
 
     /// The directory and name by which a large file was last looked up, if that is remembered.
