@@ -15,6 +15,11 @@ def run_at(priority):
     os.sched_setscheduler(0, os.SCHED_FIFO, os.sched_param(priority))
 
 
+def is_real_time(process: int) -> bool:
+    """By its policy, or by a priority that it has inherited, which only `/proc` shows."""
+    return int(Path(f"/proc/{process}/stat").read_text().rpartition(")")[2].split()[15]) < 0
+
+
 def start(action):
     if not (pid := os.fork()):
         try:

@@ -8,6 +8,7 @@ import os
 from pathlib import Path
 
 from common import judge, say
+from starving import is_real_time
 
 HAS_READ, IS_OVER = range(2)
 
@@ -16,7 +17,7 @@ def watch_for_loan(path: Path, flags: mmap.mmap) -> bool:
     flags[HAS_READ] = len(os.read(os.open(path, os.O_RDONLY), 100))
     was_lent = False
     while not flags[IS_OVER]:
-        was_lent |= os.sched_getscheduler(0) & ~os.SCHED_RESET_ON_FORK == os.SCHED_FIFO
+        was_lent |= is_real_time(os.getpid())
     return was_lent
 
 

@@ -1,5 +1,6 @@
 """A reader has a log's last page mapped, so each append elsewhere has its node lend it real-time priority for a moment.
 That node is killed in such a moment. The killer shares the lender's core and outranks it, so the loan cannot end first.
+The reader computes on that core, so the lender cannot even die by itself.
 
 Exits 1 if the reader keeps the priority.
 """
@@ -12,14 +13,16 @@ import time
 from pathlib import Path
 
 from common import children_of, judge, say
+from starving import is_real_time
 
 CORE = min(os.sched_getaffinity(0))
 
 
 def follow(path):
+    os.sched_setaffinity(0, [CORE])
     with open(path, "rb") as file, mmap.mmap(file.fileno(), 1, prot=mmap.PROT_READ) as page:
         while True:
-            page[0], time.sleep(0.01)
+            page[0]
 
 
 def append(path):
@@ -40,7 +43,7 @@ def start(function, path):
 
 def case(cluster):
     def has_loan():
-        return os.sched_getscheduler(reader) != os.SCHED_OTHER
+        return is_real_time(reader)
 
     def kill_amid_a_loan():
         os.sched_setaffinity(0, [CORE]), os.sched_setscheduler(0, os.SCHED_FIFO, os.sched_param(10))

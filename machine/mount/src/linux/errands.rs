@@ -201,7 +201,7 @@ impl Errands {
     }
 }
 
-fn spawn(work: impl FnOnce() + Send + 'static) -> io::Result<()> {
+pub(super) fn spawn(work: impl FnOnce() + Send + 'static) -> io::Result<()> {
     thread::Builder::new().name("errand".into()).stack_size(STACK_BYTES).spawn(work).map(drop)
 }
 
