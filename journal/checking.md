@@ -1942,6 +1942,7 @@ Other changes refuse more, with a clear error: `touch -d` no longer accepts a ma
 | Test | Change | Verdict |
 |---|---|---|
 | `a_writer_keeps_no_priority_that_a_frozen_node_has_lent_it`, and the unit tests in `mount/streams.rs` | They demanded the loan that [N626](bugs/N626-N683-J31-a-loan-spoils-nice.md) has removed. `an_escort_raises_a_thread_of_the_node_and_never_the_writer` demands that the writer has no loan after any call, that the node's thread does become real-time, and that `close` ends that. | To be checked. |
+| K31, `node_dies_amid_a_loan.py`; W15, `reader_from_before_a_restart.py` | They knew a loan by the reader's policy, which [no longer changes](bugs/N891-a-hurry-undoes-a-change-of-policy.md). They now read its effective priority from `/proc`. K31's reader also computes on the lender's core, so that only the keeper can end the loan. | To be checked. |
 
 ## Notices in rounds (N690)
 | Test | Change | Verdict |

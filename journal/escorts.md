@@ -117,3 +117,27 @@ So a save on full cores takes about a third less time than with the loan, and on
 | On idle cores it follows, at `SCHED_IDLE` throughout | 57 ms for 8 MB, against 82 awake and 46 with the loan. Any other thread could starve it while it has the baton, so it would need a watch, and a third state. Not kept. |
 
 **Not built: a loan that no program can see.** A real-time thread that waits for a priority-inheriting futex raises whichever thread the futex names, and no policy or niceness changes. That would win back the idle case, but a user's code would again run in real time.
+
+### What is left of a write
+**The fixes since 40c8c4e3 cost nothing that we can tell.** The same quiet machine, two cores, the time in `write` for 20 MB. Each cell has the medians of three runs of five saves, in ms. Both programs still had the loan.
+
+| | 40c8c4e3 | 5d8b73bc |
+|---|---|---|
+| 4 KiB, `O_RDWR`, root | 172, 136, 174 | 155, 185, 153 |
+| The same as a user, whom 40c8c4e3 did not escort there | 266, 250, 228 | 142, 146, 172 |
+| 4 KiB, `O_WRONLY`, a user | 354, 348, 267 | 228, 236, 144 |
+| 8 KiB, `O_WRONLY`, a user | 157, 134, 143 | 101, 65, 92 |
+| 4 to 13 KB and patched, `O_RDWR`, a user | 258, 249, 259 | 135, 140, 149 |
+| The same, `O_WRONLY`, root | 260, 195, 148 | 196, 222, 120 |
+| 64 KiB, `O_WRONLY`, root; `O_RDWR`, a user | 39, 71, 36; 96, 53, 55 | 75, 59, 38; 59, 48, 40 |
+| 1 MiB, likewise | 35, 26, 22; 26, 22, 28 | 30, 38, 30; 26, 22, 29 |
+| 300 files of 4 KiB, likewise, in all | 506, 521, 500; 685, 655, 643 | 504, 539, 492; 693, 654, 656 |
+
+**The limit** is a server that does nothing: 10 to 12 µs for 4 KiB on the caller's core, and 28 to 31 on another. A write sends no `GETATTR` or `GETXATTR`, and the reader makes three system calls for it.
+With writer and node on one core, an uneven save's samples fall so: the reader in Linux 25%, the writer in Linux 21%, the reader's own code 22%, and parity and sending 25%.
+
+| Idea | Verdict |
+|---|---|
+| A short path through `Vfs::write` | Not built. All of `vfs` is a seventh of the reader's own code, and so 3% of the save. The largest single item is the clock, at a sixth, of which half is for the lease. |
+| One request for an uneven cached write | It cannot be had, by our knowledge of `fuse_fill_write_pages`, which ends a request at a page that is not up to date. The last page is locked for as long as the node has the request, and storing a page ahead raises the size. Storing it between two calls costs as many switches as the request, and races with the next write. A direct handle [loses data](cached-or-direct.md) once it is mapped. |
+| **No walk of the unsaved writes** | Kept. Each write found the file's size several times by a walk of all its edits, which was over half of the reader's samples for scattered writes. Each batch now keeps what it does to the size. 30 MB of scattered 4 KiB took 273 ms against 351 through `O_RDWR`, and 247 against 318 through `O_WRONLY` (medians of five, on a busy host). A save in order has few edits, and gains nothing. |
