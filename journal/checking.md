@@ -1959,7 +1959,7 @@ Other changes refuse more, with a clear error: `touch -d` no longer accepts a ma
 ## A count of elections that rested on its seed
 | Test | Change | Verdict |
 |---|---|---|
-| `elections_die_down_although_all_connections_stay_slow` | It allowed six elections with seed 16, and counted seven after N696's fix, which changes what the stores send meanwhile. Seeds 10 to 39 give 2 to 9 with that fix and without it. Their means are 5.3 and 5.2, and nine and five of them are over six. The limit is still six, for the mean of those 30 seeds. | To be checked. |
+| `elections_die_down_although_all_connections_stay_slow` | It allowed six elections with seed 16, and counted seven after N696's fix, which changes what the stores send meanwhile. Seeds 10 to 39 give 2 to 9 with that fix and without it. Their means are 5.3 and 5.2, and nine and five of them are over six. The limit is still six, for the mean of those 30 seeds. With a patience that never doubles, they give 12 to 28, and it fails. | To be checked. |
 
 ## An eviction by the host
 | Test | Change | Verdict |

@@ -46,7 +46,27 @@ In that model, with each machine taking turns without a pause, and every save st
 | With the early recall instead | 29.3 | 30.7 |
 | With both | 23.1 | 24.6 |
 
-A lock that nobody waits for has no line, and costs what it did.
+With no notices for a save that keeps the size, and three turns for each machine:
+
+| `flock` | 20 machines, before | 200, before | 20, now | 200, now |
+|---|---|---|---|---|
+| Entries a turn | 22.6 | 202.7 | 4.6 | 5.0 |
+| Requests a turn | 27.6 | 208.3 | 11.3 | 14.0 |
+| Milliseconds a turn | 23.6 | 24.0 | 19.9 | 19.8 |
+| The longest turn with its wait, s | 1.4 | 14.4 | 0.5 | 4.8 |
+
+Messages take no processor time there, which is why the old code keeps its rate. Requests still grow a little, since each waiter asks again every two seconds.
+When 400 machines each rest 9 s between turns, the longest turn takes 1.3 s with its wait.
+
+## What it costs
+A lock that nobody waits for has no line, and takes the same messages and entries as before.
+Order costs turns where a few machines loop with no pause. The old code gave the lock back to the machine that had it, whose tokens were at hand. On seven real nodes of a busy host, in one run of 12 s with 14 programs a file, 40c8c4e3 made 717 turns and had a program wait throughout. A debug build with the line made 415, and its longest wait was 0.6 s.
+
+## What stands in the way
+A turn whose machine has to mark the file anew takes about 22 ms in the model, or 45 a second, against the limit's 12.5.
+- **The mark** is 5.3 ms. It could be made while the waiter comes for the lock. But a program that only locks the file would then be marked too, and its machine's death would make the file count as lacking writes. That was not built.
+- **The right to write** is one trip. Nothing says beforehand that a holder will write, and the token would have other machines' readers recalled.
+- **`close`** is one trip, which an explicit unlock saves.
 
 ## Wrong guesses
 - I expected Raft's rounds to be most of a turn. With the line alone, round trips for tokens were 12.6 ms of 31.

@@ -13,4 +13,4 @@ A wait that a signal ends takes one more round trip, and 0.2 s at most. Until th
 
 **An earlier prototype** took the entries from 187 a turn to 5 among 128 real nodes, and the turns from 15 a second to 25. It scanned waiters times locks in one step, let newcomers go first, and lost 50 ms to each dead waiter.
 
-**Tests.** `lock_lines.rs` in the tests of `fs`, for order, starvation and waiters that have gone; `lock_crowds.rs` in the model of Linux, for what a turn costs in two crowds; the line's own tests, for its work; and the case `calls_cost_more_in_a_crowd.py`.
+**Tests.** `lock_lines.rs` in the tests of `fs`, of which those for order and starvation fail without the line, and the rest guard against its own hazards, such as waiters that have gone; `lock_crowds.rs` in the model of Linux, for what a turn costs in two crowds; the line's own tests, for its work; and the case `calls_cost_more_in_a_crowd.py`.
