@@ -1,5 +1,6 @@
 //! What a node can say of itself and its cluster.
 
+use larkfs_base::codec::Since;
 use larkfs_base::{Level, NodeId, Timestamp};
 use larkfs_council::placement::{idle_caches, missed};
 use larkfs_council::{Health, Verdict};
@@ -22,7 +23,7 @@ pub struct Status {
     /// Nodes that are down, and that nothing depends on because all that they held has been rebuilt elsewhere.
     pub nodes_replaced: usize,
     /// Machines on which a call has waited for ten seconds, other than for a lock. The `concerns` name them.
-    #[serde(default)]
+    #[serde(default, with = "Since::<9>")]
     pub nodes_standing_still: u32,
     /// How many nodes may fail at once with every file still usable. Only a cluster that is `ok` knows.
     pub failures_tolerated: Option<usize>,
