@@ -1,6 +1,6 @@
 # N696: status says `degraded` under plain load
 
-Found by an independent run of 600 nodes with uneven traffic, at 40c8c4e3.
+Found by an independent run of 600 nodes with uneven traffic, at 40c8c4e3. **A rare form is still open.**
 
 **How it showed.** With every node up, status reported reduced redundancy for much of the run. On 20 nodes with busy links of 20 to 200 Mbit/s, it did so in 28% to 53% of its answers. Overloaded cores alone gave 2% at most.
 
@@ -24,6 +24,11 @@ Found by an independent run of 600 nodes with uneven traffic, at 40c8c4e3.
 | Is of a save that is under way | Nobody, however long that takes. |
 
 The case went from 49 false answers of 128 to none of 126, and none of 127. Four fragments were rebuilt needlessly before, and none now.
+
+**What is left.** Of 50 runs on four overloaded cores, 44 had no such answer, two had one or two, and four showed the bug, in 41 to 92 of about 124. In all four, nodes had taken their full links for bad paths, which is a false `degraded` of its own, and gone round them.
+With all 20 nodes on one core, one run of two showed it, with no stripe saved short, none left to repair by its writer, and one fragment rebuilt. So the verdict is still false there.
+The likely cause was not traced: a keeper hands its copy in as background traffic, which a full link starves, and after 25 s it counts. The next thing to try is to count a kept copy only once its store has refused it, and to have the neighbours ask the keepers before they count.
+So the case stays `open`, although it passes nine times in ten.
 
 **Cost.** A fragment that its keeper cannot hand in is rebuilt after 25 to 35 s instead of about 5. It is on a disk meanwhile. A keeper that restarts counts its copies again until they are handed in, as before.
 

@@ -492,7 +492,7 @@ The *first audit of the code* is the [hostile reading of `d214d2e`](../open-bugs
 - [N693, N695, N452](N693-N695-N452-a-save-in-place-is-sliced.md): Readers cut a save in place into slices of 5 ms.
 - [N694](N694-listing-a-busy-directory.md): Listing a busy directory is slow, and holds its writers up.
 - [N940](N940-status-hid-standstills.md): Status said only `ok` while calls stood still for minutes.
-- [N696](N696-status-is-degraded-under-load.md): Status said `degraded` under plain load.
+- [N696](N696-status-is-degraded-under-load.md): Status says `degraded` under plain load.
 - [N694](N694-listing-a-busy-directory.md): Listing a busy directory was slow, and held its writers up.
 - [N696](N696-status-is-degraded-under-load.md): Status says `degraded` under plain load.
 - [N700](N700-children-count-as-mappings.md): A reader's children hold up a later save.
