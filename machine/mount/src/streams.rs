@@ -1,15 +1,21 @@
 //! Answering a thread that writes in small calls, one after another.
 //!
-//! Each call wakes two threads. While cores are idle, Linux wakes each on one of those, and the reader does best to stay awake.
+//! Each call wakes two threads. While cores are idle, the reader does best to stay awake, and to reply through a [courier].
 //! While they are full, both would queue for a core in every call. The writer then gets an **escort**: the reader becomes a
 //! real-time thread, moves to the writer's core, and sleeps between its requests. It thus runs the moment that the writer sleeps,
 //! and the writer keeps its place in that core's queue (journal/escorts.md).
 //!
 //! The writer's own priority is never touched. It must have an ordinary turn before each request, so an escort starves nobody.
 
+mod courier;
+
+use std::time::Duration;
+
 use rustix::process::getpriority_process;
 use rustix::thread::{CpuSet, sched_getaffinity, sched_getcpu, sched_setaffinity};
 
+use self::courier::Courier;
+pub(crate) use self::courier::Parcel;
 use crate::linux::callers::core_of;
 use crate::linux::policy::{policy_of, set_policy};
 
@@ -22,19 +28,25 @@ const WRITES_PER_LOOK: u32 = 32;
 const WRITES_PER_LOOK_AFTER_PARTING: u32 = 4;
 /// A writer that has left the reader's core so often in a row has idle cores to go to.
 const PARTINGS_MAX: u32 = 3;
-/// A futile escort costs as much as fifteen writes.
-const WRITES_BETWEEN_TRIES: u32 = 128;
+/// A few times what a futile escort costs.
+const DELAY_PER_TRY: Duration = Duration::from_millis(2);
 
-#[derive(Default)]
 pub(crate) struct Stream {
     thread: u32,
     /// Rises with each write, and is halved by each other request.
     streak: u32,
     crowding: Crowding,
     is_escorted: bool,
+    courier: Courier,
 }
 
 impl Stream {
+    /// `send` is for the courier, and so must take no lock and allocate nothing.
+    pub fn new(send: impl Fn(Parcel) + Send + 'static) -> Stream {
+        let (crowding, courier) = (Crowding::default(), Courier::new(send));
+        Stream { thread: 0, streak: 0, crowding, is_escorted: false, courier }
+    }
+
     /// Comes before the write is answered.
     pub fn note_write(&mut self, thread: u32) {
         if thread != self.thread {
@@ -43,20 +55,37 @@ impl Stream {
         self.streak = (self.streak + 1).min(2 * STREAK_MIN);
         // A thread in another process namespace has no number here.
         let is_stream = self.streak >= STREAK_MIN && thread != 0;
+        match is_stream && !self.crowding.is_crowded {
+            true => self.courier.note_write(thread),
+            false => self.courier.dismiss(),
+        }
         if is_stream && self.crowding.is_look_due() {
             self.follow_writer();
         }
         self.escort(is_stream && self.crowding.is_crowded);
     }
 
+    /// For the write that has just been noted.
+    pub fn answer(&self, unique: u64, answer: impl FnOnce()) {
+        self.courier.expect(unique, answer);
+    }
+
     pub fn note_other_request(&mut self) {
         self.streak /= 2;
         self.escort(false);
+        if self.streak < STREAK_MIN {
+            self.courier.dismiss();
+        }
+    }
+
+    /// The reader is about to sleep.
+    pub fn note_sleep(&mut self) {
+        self.courier.dismiss();
     }
 
     /// The reader has stayed awake for the next write, and that was late, or the reader has lost its core meanwhile.
-    pub fn note_delay(&mut self) {
-        self.crowding.note_delay();
+    pub fn note_delay(&mut self, delay: Duration) {
+        self.crowding.note_delay(delay);
     }
 
     /// If so, this thread must wait for nothing but by sleeping, since it would keep its core from whoever it waits for.
@@ -90,32 +119,34 @@ impl Stream {
 struct Crowding {
     is_crowded: bool,
     partings: u32,
-    /// Until the next look, or until a delay counts again.
-    writes_left: u32,
+    writes_until_look: u32,
+    /// Since the cores were last found idle.
+    delay: Duration,
 }
 
 impl Crowding {
-    fn note_delay(&mut self) {
-        self.is_crowded |= self.writes_left == 0;
+    fn note_delay(&mut self, delay: Duration) {
+        self.delay += delay;
+        self.is_crowded = self.delay >= DELAY_PER_TRY;
     }
 
     /// For each write of a stream.
     fn is_look_due(&mut self) -> bool {
-        self.writes_left = self.writes_left.saturating_sub(1);
-        self.is_crowded && self.writes_left == 0
+        self.writes_until_look = self.writes_until_look.saturating_sub(1);
+        self.is_crowded && self.writes_until_look == 0
     }
 
     fn note_look(&mut self, are_together: bool) {
         self.partings = if are_together { 0 } else { self.partings + 1 };
         match self.partings {
-            0 => self.writes_left = WRITES_PER_LOOK,
-            1..PARTINGS_MAX => self.writes_left = WRITES_PER_LOOK_AFTER_PARTING,
+            0 => self.writes_until_look = WRITES_PER_LOOK,
+            1..PARTINGS_MAX => self.writes_until_look = WRITES_PER_LOOK_AFTER_PARTING,
             _ => self.give_up(),
         }
     }
 
     fn give_up(&mut self) {
-        *self = Crowding { writes_left: WRITES_BETWEEN_TRIES, ..Crowding::default() };
+        *self = Crowding::default();
     }
 }
 
@@ -131,14 +162,19 @@ fn set_priority(priority: i32) -> bool {
     set_policy(0, policy | libc::SCHED_RESET_ON_FORK, priority)
 }
 
+/// The cores that this thread may use, and then `core` alone, if it is among them.
+fn only(core: usize) -> Option<(CpuSet, CpuSet)> {
+    let allowed = sched_getaffinity(None).ok().filter(|it| core < CpuSet::MAX_CPU && it.is_set(core))?;
+    let mut only = CpuSet::new();
+    only.set(core);
+    Some((allowed, only))
+}
+
 /// This thread is not left bound to that core, since the threads that it starts would be too.
 fn move_to(core: usize) {
-    let allowed = sched_getaffinity(None).ok().filter(|it| core < CpuSet::MAX_CPU && it.is_set(core));
-    if let Some(allowed) = allowed
+    if let Some((allowed, only)) = only(core)
         && set_priority(MOVING_PRIORITY)
     {
-        let mut only = CpuSet::new();
-        only.set(core);
         let _or_it_stays = sched_setaffinity(None, &only).and_then(|()| sched_setaffinity(None, &allowed));
         set_priority(ESCORT_PRIORITY);
     }
@@ -159,9 +195,7 @@ mod tests {
     }
 
     fn bind_to(core: usize) {
-        let mut only = CpuSet::new();
-        only.set(core);
-        sched_setaffinity(None, &only).unwrap();
+        sched_setaffinity(None, &only(core).unwrap().1).unwrap();
     }
 
     /// Runs `test` as an ordinary thread, with a writer that sleeps on the same core.
@@ -186,10 +220,10 @@ mod tests {
     #[test]
     fn an_escort_needs_a_stream_and_a_delay_and_raises_only_the_reader() {
         beside_a_writer(|writer| {
-            let mut stream = Stream::default();
+            let mut stream = Stream::new(drop);
             write(&mut stream, writer, 100);
             assert!(!is_real_time());
-            stream.note_delay();
+            stream.note_delay(DELAY_PER_TRY);
             let ends: [fn(&mut Stream); 2] = [Stream::note_other_request, |it| it.note_write(0)];
             for end in ends {
                 write(&mut stream, writer, 100);
@@ -214,8 +248,8 @@ mod tests {
         for lower in ways {
             beside_a_writer(|writer| {
                 assert!(lower());
-                let mut stream = Stream::default();
-                stream.note_delay();
+                let mut stream = Stream::new(drop);
+                stream.note_delay(DELAY_PER_TRY);
                 write(&mut stream, writer, 100);
                 assert!(!is_real_time() && !stream.is_escorted());
             })
@@ -235,13 +269,13 @@ mod tests {
             }
             looks
         };
-        crowding.note_delay();
+        crowding.note_delay(DELAY_PER_TRY);
         write(&mut crowding, 1000, |look| look % 2 == 0);
         assert!(crowding.is_crowded);
         assert!(write(&mut crowding, 100, |_| false) <= PARTINGS_MAX);
-        crowding.note_delay();
+        crowding.note_delay(DELAY_PER_TRY / 2);
         assert_eq!(write(&mut crowding, 1000, |_| true), 0);
-        crowding.note_delay();
+        crowding.note_delay(DELAY_PER_TRY / 2);
         assert!(crowding.is_crowded);
     }
 

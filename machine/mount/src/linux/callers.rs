@@ -1,5 +1,6 @@
 //! What a request does not say about the thread that made it, and the machine's settings that bear on its rights.
 
+use std::io::Read;
 use std::ops::Range;
 use std::time::Duration;
 use std::{fs, io};
@@ -22,6 +23,7 @@ const CAPABILITIES: [(CapabilitySet, Capability); 5] = [
 const RING_WORKERS_SIGNAL_MASK: u64 = !(1 << (libc::SIGKILL - 1) | 1 << (libc::SIGSTOP - 1));
 /// In a thread's `stat`, counted from the field after its name.
 const CORE_FIELD: usize = 36;
+const FIRST_READ_BYTES: usize = 2048;
 const FALLING_ASLEEP_TIME: Duration = Duration::from_micros(50);
 
 #[cfg(target_arch = "x86_64")]
@@ -280,7 +282,11 @@ pub struct LookFailed;
 
 /// `None` if the thread has ended, or may not be looked at.
 pub fn try_read(thread: u32, file: &str) -> Result<Option<String>, LookFailed> {
-    let bytes = unless_failed(fs::read(format!("/proc/{thread}/{file}")))?;
+    // These files claim to be empty, so `fs::read` would begin with many tiny reads.
+    let mut bytes = Vec::with_capacity(FIRST_READ_BYTES);
+    let read = fs::File::open(format!("/proc/{thread}/{file}"))
+        .and_then(|it| it.take(u64::MAX).read_to_end(&mut bytes));
+    let bytes = unless_failed(read.map(|_| bytes))?;
     Ok(bytes.map(|it| String::from_utf8_lossy(&it).into_owned()))
 }
 

@@ -200,7 +200,11 @@ impl Slots {
         ((size_of::<Shared>().div_ceil(REQUEST_BYTES_MAX) + self.index(slot)) * REQUEST_BYTES_MAX) as u64
     }
 
-    fn index(&self, slot: &Slot) -> usize {
+    pub fn at(&self, index: usize) -> &Slot {
+        &self.slots[index]
+    }
+
+    pub fn index(&self, slot: &Slot) -> usize {
         (ptr::from_ref(slot).addr() - self.slots.as_ptr().addr()) / size_of::<Slot>()
     }
 }
