@@ -189,3 +189,81 @@ fn count_preemptions() -> libc::c_long {
         usage.ru_nivcsw
     }
 }
+
+#[cfg(test)]
+mod tests {
+    use std::sync::mpsc;
+
+    use super::*;
+    use crate::linux::policy::policy_of;
+
+    fn parcel(unique: u64) -> Parcel {
+        Parcel { unique, size: unique as u32 + 1, slot: unique as usize + 2 }
+    }
+
+    #[test]
+    fn each_reply_is_sent_once_and_whole_by_one_thread_or_the_other() {
+        let (desk, is_over) = (Desk::default(), AtomicBool::new(false));
+        thread::scope(|scope| {
+            let courier = scope.spawn(|| {
+                let mut taken = Vec::new();
+                while !is_over.load(SeqCst) {
+                    taken.extend(desk.take());
+                }
+                taken
+            });
+            let handed_over = Vec::from_iter((1..50_000).map(parcel).filter(|&it| desk.offer(it)));
+            is_over.store(true, SeqCst);
+            assert!(courier.join().unwrap() == handed_over);
+        });
+    }
+
+    #[test]
+    fn only_the_expected_reply_is_offered_and_only_by_its_reader() {
+        let mut courier = Courier::new(drop);
+        courier.core = Some(0);
+        let offers = || courier.desk.misses.load(SeqCst);
+        courier.expect(7, || {
+            assert!(!parcel(8).hand_over() && !thread::spawn(|| parcel(7).hand_over()).join().unwrap());
+            assert_eq!(offers(), 0);
+            assert!(!parcel(7).hand_over());
+        });
+        assert!(!parcel(7).hand_over());
+        assert_eq!((offers(), courier.desk.take()), (1, None));
+    }
+
+    #[test]
+    fn a_courier_that_stands_still_is_dismissed_as_an_ordinary_thread() {
+        let may_return = || set_policy(0, libc::SCHED_IDLE, 0) && set_policy(0, libc::SCHED_OTHER, 0);
+        let allowed = sched_getaffinity(None).unwrap();
+        if allowed.count() < 2 || !thread::spawn(may_return).join().unwrap() {
+            return println!("SKIPPED couriers, which need root and two cores");
+        }
+        rustix::process::setpriority_process(None, 0).unwrap();
+        let (_keeps_it_waiting, stall) = mpsc::channel::<()>();
+        let mut courier = Courier::new(move |_| _ = stall.recv());
+        // One of these sleeps on another core than the reader's.
+        let (tell, told) = mpsc::sync_channel(0);
+        let cores = (0..CpuSet::MAX_CPU).filter(|&core| allowed.is_set(core)).take(2);
+        let writers = Vec::from_iter(cores.map(|core| {
+            let (tell, (keeps_it_asleep, end)) = (tell.clone(), mpsc::channel::<()>());
+            thread::spawn(move || {
+                sched_setaffinity(None, &only(core).unwrap().1).unwrap();
+                (tell.send(this_thread()), end.recv())
+            });
+            (told.recv().unwrap(), keeps_it_asleep)
+        }));
+        while writers.iter().all(|(writer, _)| courier.follow(*writer).is_none()) {
+            thread::yield_now();
+        }
+        let thread = courier.desk.thread.load(SeqCst);
+        let terms = || (policy_of(thread), sched_getaffinity(Pid::from_raw(thread.cast_signed())).unwrap());
+        assert_eq!(terms(), (libc::SCHED_IDLE, only(courier.core.unwrap()).unwrap().1));
+
+        while courier.desk.misses.load(SeqCst) < MISSES_MAX {
+            courier.desk.offer(parcel(1));
+        }
+        courier.note_write(writers[0].0);
+        assert_eq!((courier.core, terms()), (None, (libc::SCHED_OTHER, allowed)));
+    }
+}
