@@ -133,9 +133,11 @@ impl Courier {
             (_, 0) => self.desk.may_be_apart.swap(false, SeqCst),
             (_, misses) => misses % 2 == 1,
         };
-        if self.desk.misses.load(SeqCst) >= MISSES_MAX || is_due && self.follow(writer).is_none() {
+        if self.desk.misses.load(SeqCst) >= if super::has('m') { 64 } else { MISSES_MAX }
+            || is_due && self.follow(writer).is_none()
+        {
             self.dismiss();
-            self.writes_until_call = WRITES_AFTER_MISSES;
+            self.writes_until_call = if super::has('m') { 8 } else { WRITES_AFTER_MISSES };
         }
     }
 
@@ -181,7 +183,7 @@ impl Courier {
 
 /// Of this thread. A reply that has not raised it has woken the writer elsewhere.
 #[expect(unsafe_code)]
-fn count_preemptions() -> libc::c_long {
+pub(crate) fn count_preemptions() -> libc::c_long {
     // SAFETY: it is only integers, which the kernel fills in.
     unsafe {
         let mut usage: libc::rusage = mem::zeroed();
