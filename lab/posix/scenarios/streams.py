@@ -205,6 +205,7 @@ def an_escort_raises_a_thread_of_the_node_and_never_the_writer(a, b, *_):
 
     def write():
         os.sched_setscheduler(0, os.SCHED_OTHER, os.sched_param(0)), os.setpriority(os.PRIO_PROCESS, 0, 0)
+        os.sched_setaffinity(0, [min(cores)])
         limit = time.monotonic() + WAIT_SECONDS_MAX
         with opened(b / "f", "wb") as file:
             for count in itertools.count():
@@ -213,14 +214,18 @@ def an_escort_raises_a_thread_of_the_node_and_never_the_writer(a, b, *_):
                 equal((os.sched_getscheduler(0), os.getpriority(os.PRIO_PROCESS, 0)), (os.SCHED_OTHER, 0))
                 if count > 1000 and is_escorted():
                     break
-                # A late write is what a busy machine looks like.
-                if count % 50 == 0:
-                    time.sleep(0.001)
+                thought_until = time.monotonic() + (0.003 if count % 50 == 0 else 0)
+                while time.monotonic() < thought_until:
+                    pass
 
     # A node that has been started with a low priority gives no escort.
     lowered = {it: nice for it in readers if (nice := os.getpriority(os.PRIO_PROCESS, it)) > 0}
     [os.setpriority(os.PRIO_PROCESS, it, 0) for it in lowered]
+    # On one core with its reader, a writer that thinks makes the machine look busy.
+    cores = os.sched_getaffinity(readers[0])
+    [os.sched_setaffinity(it, [min(cores)]) for it in readers]
     finish(start(write))
+    [os.sched_setaffinity(it, cores) for it in readers]
     [os.setpriority(os.PRIO_PROCESS, it, nice) for it, nice in lowered.items()]
     assert not is_escorted()
     equal((a / "f").read_bytes(), b"1")

@@ -15,7 +15,7 @@ use rustix::process::getpriority_process;
 use rustix::thread::{CpuSet, sched_getaffinity, sched_getcpu, sched_setaffinity};
 
 use self::courier::Courier;
-pub(crate) use self::courier::{Parcel, count_preemptions};
+pub(crate) use self::courier::Parcel;
 use crate::linux::callers::core_of;
 use crate::linux::policy::{policy_of, set_policy};
 
@@ -31,10 +31,6 @@ const PARTINGS_MAX: u32 = 3;
 /// A few times what a futile escort costs.
 const DELAY_PER_TRY: Duration = Duration::from_millis(2);
 
-pub static WAYS: std::sync::atomic::AtomicU32 = std::sync::atomic::AtomicU32::new(0);
-pub fn has(way: char) -> bool {
-    WAYS.load(std::sync::atomic::Ordering::Relaxed) >> (way as u32 - 97) & 1 != 0
-}
 pub(crate) struct Stream {
     thread: u32,
     /// Rises with each write, and is halved by each other request.
@@ -47,19 +43,6 @@ pub(crate) struct Stream {
 impl Stream {
     /// `send` is for the courier, and so must take no lock and allocate nothing.
     pub fn new(send: impl Fn(Parcel) + Send + 'static) -> Stream {
-        std::thread::spawn(|| {
-            loop {
-                let text = std::env::var("LARKFS_TRIAL")
-                    .ok()
-                    .and_then(|it| std::fs::read_to_string(it).ok())
-                    .unwrap_or_default();
-                WAYS.store(
-                    text.bytes().filter(u8::is_ascii_lowercase).fold(0, |bits, it| bits | 1 << (it - 97)),
-                    std::sync::atomic::Ordering::Relaxed,
-                );
-                std::thread::sleep(Duration::from_millis(30));
-            }
-        });
         let (crowding, courier) = (Crowding::default(), Courier::new(send));
         Stream { thread: 0, streak: 0, crowding, is_escorted: false, courier }
     }
@@ -72,10 +55,7 @@ impl Stream {
         self.streak = (self.streak + 1).min(2 * STREAK_MIN);
         // A thread in another process namespace has no number here.
         let is_stream = self.streak >= STREAK_MIN && thread != 0;
-        if !has('e') {
-            self.crowding.give_up();
-        }
-        match is_stream && !self.crowding.is_crowded && has('c') {
+        match is_stream && !self.crowding.is_crowded {
             true => self.courier.note_write(thread),
             false => self.courier.dismiss(),
         }
@@ -103,7 +83,7 @@ impl Stream {
         self.courier.dismiss();
     }
 
-    /// The reader has stayed awake for the next write, and that was late, or the reader has lost its core meanwhile.
+    /// The reader has stayed awake for the next write, and has lost its core meanwhile.
     pub fn note_delay(&mut self, delay: Duration) {
         self.crowding.note_delay(delay);
     }

@@ -18,7 +18,7 @@ use rustix::thread::{CpuSet, sched_getaffinity, sched_getcpu, sched_setaffinity}
 
 use super::{is_ordinary, only};
 use crate::linux::callers::{core_of, this_thread};
-use crate::linux::policy::set_policy;
+use crate::linux::policy::{count_preemptions, set_policy};
 
 /// About what the reader's own reply would cost beyond the courier's.
 const TAKING_TIME_MAX: Duration = Duration::from_micros(10);
@@ -94,6 +94,7 @@ impl Desk {
                 send(parcel);
                 // A writer of another control group does not always get the core by itself.
                 thread::yield_now();
+                // If it has kept the core, the writer has been woken elsewhere.
                 let earlier = mem::replace(&mut preemptions, count_preemptions());
                 self.may_be_apart.store(earlier == preemptions, SeqCst);
             } else if self.is_wanted.load(SeqCst) {
@@ -133,11 +134,9 @@ impl Courier {
             (_, 0) => self.desk.may_be_apart.swap(false, SeqCst),
             (_, misses) => misses % 2 == 1,
         };
-        if self.desk.misses.load(SeqCst) >= if super::has('m') { 64 } else { MISSES_MAX }
-            || is_due && self.follow(writer).is_none()
-        {
+        if self.desk.misses.load(SeqCst) >= MISSES_MAX || is_due && self.follow(writer).is_none() {
             self.dismiss();
-            self.writes_until_call = if super::has('m') { 8 } else { WRITES_AFTER_MISSES };
+            self.writes_until_call = WRITES_AFTER_MISSES;
         }
     }
 
@@ -178,17 +177,6 @@ impl Courier {
 
     fn bind(&self, cores: &CpuSet) -> bool {
         sched_setaffinity(Pid::from_raw(self.desk.thread.load(SeqCst).cast_signed()), cores).is_ok()
-    }
-}
-
-/// Of this thread. A reply that has not raised it has woken the writer elsewhere.
-#[expect(unsafe_code)]
-pub(crate) fn count_preemptions() -> libc::c_long {
-    // SAFETY: it is only integers, which the kernel fills in.
-    unsafe {
-        let mut usage: libc::rusage = mem::zeroed();
-        libc::getrusage(libc::RUSAGE_THREAD, &mut usage);
-        usage.ru_nivcsw
     }
 }
 
