@@ -118,6 +118,53 @@ So a save on full cores takes about a third less time than with the loan, and on
 
 **Not built: a loan that no program can see.** A real-time thread that waits for a priority-inheriting futex raises whichever thread the futex names, and no policy or niceness changes. That would win back the idle case, but a user's code would again run in real time.
 
+### A courier for idle cores
+An artist's machine mostly has an idle core, so that loss had to be won back. Only a `SCHED_IDLE` thread can make Linux wake an ordinary one on its own core, and the holder of the baton must not be one.
+So the job is split (`mount/streams/courier.rs`). The reader stays awake on another core and runs the logic. A **courier** at `SCHED_IDLE` on the writer's core only writes the reply. If it has not taken that within 10 µs, the reader sends it, and the reader makes it ordinary before sleeping. So it needs no watch.
+
+| A server that only works for 5 µs, on the quiet machine | µs for 4 KiB, three runs |
+|---|---|
+| The writer is lent real time | 16.7, 16.9, 17.4 |
+| The server stays awake on another core | 39.4, 39.5, 37.9 |
+| **And replies through a courier, which yields after each reply** | **17.7, 19.1, 20.3** |
+| The courier does not yield | 24.3, 26.0, 24.7 |
+| The whole server is `SCHED_IDLE`, and follows | 18.8, 20.4, 21.0 |
+| It sleeps and follows as `SCHED_BATCH` at nice -20, so that the writer should stay queued | 160, 121, 154. In the writer's own session: 51, 23, 36. |
+
+Three more runs of that whole list hung, late in it by their processor time, and were not traced.
+
+| larkfs there; medians of three runs, in ms | With the loan | No loan | And a courier |
+|---|---|---|---|
+| Idle: 50 MB in 4 KiB, `O_RDWR` | 627, 533, 443 | 759, 822, 815 | **473, 399, 408** |
+| In 4 to 13 KB, patched | 399, 401, 385 | 719, 740, 704 | **388, 403, 311** |
+| In 8 KiB, `O_WRONLY` | 289, 234, 209 | 432, 403, 359 | **268, 212, 203** |
+| 20 MB in 64 KiB | 70, 54, 55 | 90, 70, 82 | 89, 66, 71 |
+| 10 MB in 4 KiB; one of two cores is taken | 120, 106, 116 | 116, 112, 104 | 118, 133, 116 |
+| Both are, by two threads | 188, 191, 145 | 148, 123, 136 | 139, 159, 124 |
+| By four pairs | 354, 216, 318 | 166, 187, 151 | 143, 188, 153 |
+
+A stream thus keeps two cores busy on an idle machine, where the loan kept one. Calls of 64 KiB stay a quarter slower.
+
+### The peak of 24 nodes is slower
+It is neither idle nor full: cores fall idle all the time, for moments. One cluster changed its ways each second, in a random order, by the letters of the commit "Try the parts of the courier and the escort at the peak, behind letters". Nobody died, and all shared one session.
+Each cell has the median of four seconds, for three runs. The loan's row is another build, in runs of 6 s between those of 28 s, for which the host was quieter. So only the other rows compare exactly.
+
+| | A second's slowest save, ms | Saves a second | Read, MB/s |
+|---|---|---|---|
+| **With the loan** | **157, 139, 132** | 59, 63, 65 | 1,327 to 1,376 |
+| The reader only stays awake | 236, 251, 239 | 38, 37, 40 | 1,511 to 1,583 |
+| With a courier | 200, 255, 245 | 48, 38, 38 | 1,456 to 1,585 |
+| With escorts after delays, and no courier | 242, 269, 260 | 38, 33, 34 | 1,496 to 1,608 |
+| With both | 218, 253, 278 | 44, 34, 36 | 1,511 to 1,555 |
+| **And a delay counts only if the reader has lost its core** (kept) | 225, 247, 226 | 44, 39, 39 | 1,519 to 1,590 |
+| And it stays awake for 4 ms | 250, 239, 242 | 42, 37, 34 | 1,493 to 1,595 |
+| And the courier may miss 64 replies | 201, 267, 271 | 46, 34, 34 | 1,497 to 1,543 |
+
+`scripts/bench-saves silent --seconds 14` ran on a machine whose host took about a fifth of its time, before the last change. The p99 was 199, 334 and 369 ms with the loan, and **774, 813 and 558** with both.
+
+**What stands in the way.** We infer that it is the writer's own wait, as [new-mount-at-the-peak.md](new-mount-at-the-peak.md) measured: it is woken on a core that has halted, or behind another thread. An escort cannot keep it, since some core is idle, and a courier's core draws every other thread that wakes.
+**We expected the courier to help here, and it does not.** No way that leaves the writer alone has come near the loan in this state. The one that we know of is a loan by inheritance, as [N891](bugs/N891-a-hurry-undoes-a-change-of-policy.md) now makes for readers: `nice` and `sched_setscheduler` would be right, but J31's objection to a user's code in real time would return.
+
 ### What is left of a write
 **The fixes since 40c8c4e3 cost nothing that we can tell.** The same quiet machine, two cores, the time in `write` for 20 MB. Each cell has the medians of three runs of five saves, in ms. Both programs still had the loan.
 

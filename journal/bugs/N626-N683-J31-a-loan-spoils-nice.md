@@ -9,7 +9,7 @@ A writer also kept real time if node and keeper died together without systemd, a
 
 **Fix.** A writer is lent nothing. On full cores the node's own reader becomes real-time, moves to the writer's core and sleeps between requests (`mount/streams.rs`). The watch, the keeper's part and the look at `RLIMIT_RTTIME` have gone.
 
-**Cost.** With idle cores, a save in calls of 4 KiB takes up to 80% longer, since Linux wakes an ordinary writer on another core. With full cores it is faster than before. [escorts.md](../escorts.md#without-a-loan) has each part's figures.
+**Cost.** On full cores a save in small calls takes a third less time than before. On an idle machine it took two thirds more, until a courier won that back. **Between the two it is slower:** at the peak of 24 nodes on 32 cores, each second's slowest save took about 230 ms, against 140. [escorts.md](../escorts.md#without-a-loan) has each part's figures.
 
 **Rejected.** Taking a changed niceness as relative to -10 at the loan's end leaves the `EPERM`, and leaves `getpriority` wrong meanwhile.
 
