@@ -473,6 +473,7 @@ The *first audit of the code* is the [hostile reading of `d214d2e`](../open-bugs
 - [N607](N607-a-lost-holder-reads-new-attributes.md): A lost lock's holder reads the next holder's extended attributes.
 - [N626, N683, J31](N626-N683-J31-a-loan-spoils-nice.md): `nice(5)` after small writes left a job at -5.
 - [N891](N891-a-hurry-undoes-a-change-of-policy.md): A reader's `sched_setscheduler` was refused or undone while it was hurried.
+- [J18](J18-an-append-in-pieces-is-torn.md): An append that Linux sends in pieces can be torn.
 - [N890](N890-a-size-amid-an-append.md): A `stat` on the writer's machine shows a size within an append, as on a local disk.
 - [N607](N607-a-lost-holder-reads-new-attributes.md): A lost lock's holder read the next holder's extended attributes.
 - [N626, N683](N626-N683-a-loan-spoils-nice.md): `nice(5)` after small writes leaves a job at -5.

@@ -618,6 +618,14 @@ fn an_append_that_stalls_for_too_long_does_not_succeed_in_two_parts() {
     append_beside_a_split_one(|scene, _, _stop| scene.world.run_for(4 * WHILE));
 }
 
+/// Linux counts the first piece as written, so the record is whole only if the call succeeds.
+#[larkfs_bugs::open(J18, "the log keeps part of a record")]
+#[test]
+fn an_append_that_stalls_for_too_long_is_whole() {
+    let is_whole = append_beside_a_split_one(|scene, _, _stop| scene.world.run_for(4 * WHILE));
+    assert!(is_whole, "the log keeps part of a record");
+}
+
 /// The `link` has the inode's lock, and has the other machine save. That needs the lock here once the file is open.
 #[test]
 fn a_link_whose_file_is_opened_meanwhile_holds_up_no_save() {
