@@ -10,7 +10,7 @@ use std::rc::Rc;
 use larkfs_base::{Bytes, Ino, Level};
 use larkfs_meta::{
     Answer, Attr, CAPABILITY_XATTR, ChangeId, Data, Entry, Fact, Found, InodeView, Kind, Name, Purpose,
-    Query, Refusal, Token, WriteMode,
+    Query, Refusal, Token,
 };
 
 use self::browsing::Browsing;
@@ -140,26 +140,14 @@ impl Metadata {
 
     pub async fn peek(&self, ino: Ino) -> Result<Attr> {
         let Open { file, .. } = &self.files.count_open(ino);
-        // Behind other nodes' appends, the size cannot tell whether it includes those of a commit that has no answer yet.
-        let in_doubt = || {
-            file.commit_id.get().filter(|_| {
-                file.tenure.token() != Some(WriteMode::Write) && file.buffer.borrow().sent_append_bytes() > 0
-            })
-        };
         loop {
-            let (commits, id) = (file.commits.get(), in_doubt());
-            let (mut attr, is_made) = match id {
+            let (commits, id) = (file.commits.get(), file.commit_in_doubt());
+            let (attr, is_made) = match id {
                 Some(id) => Box::pin(self.look_amid(ino, id)).await.map(|(attr, is)| (attr, Some(is)))?,
                 None => (self.inode(ino, None).await?.attr, None),
             };
-            if (file.commits.get(), in_doubt()) == (commits, id) {
-                let without_those = attr.size.saturating_sub(file.buffer.borrow().sent_append_bytes());
-                attr.size = match is_made {
-                    Some(true) => without_those,
-                    Some(false) => attr.size,
-                    None => without_those.max(attr.size.min(file.tenure.committed_size())),
-                };
-                return Ok(self.counting_writes(file, attr));
+            if (file.commits.get(), file.commit_in_doubt()) == (commits, id) {
+                return Ok(file.with_unsaved_writes(attr, is_made));
             }
         }
     }

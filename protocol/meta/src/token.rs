@@ -4,11 +4,12 @@
 //! client has let go of a token at some serial, it ignores grants of it up to that serial; and a
 //! manager forgets a holder only if it has made no later grant.
 
+use larkfs_base::codec::Since;
 use larkfs_base::{Ino, ShardId, Timestamp};
 use larkfs_host::rpc::{Method, Request, Service};
 use serde::{Deserialize, Serialize};
 
-use crate::{MoveTurnId, Name, WriteMode};
+use crate::{Attr, ChangeId, MoveTurnId, Name, WriteMode};
 
 /// One manager's reign over a shard: its Raft term.
 #[derive(Debug, Clone, Copy, Default, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
@@ -122,6 +123,26 @@ pub struct Recall {
     pub is_truncation: bool,
     /// With [`Token::Location`], that directory's new parent and name, unless it was removed.
     pub moved_to: Option<(Ino, Name)>,
+    /// With [`Token::Size`], after a save.
+    #[serde(with = "Since::<9>")]
+    pub saved: Option<SavedFile>,
+}
+
+/// What a node would otherwise have to ask about a file that another has saved. It is as of the recall's serial.
+#[derive(Debug, Clone, PartialEq, Serialize, Deserialize)]
+pub struct SavedFile {
+    pub attr: Attr,
+    /// That node's changes to the file which `attr` includes, as far as their receipts are in its first [`Self::SLOTS`].
+    pub own_changes: Vec<ChangeId>,
+}
+
+impl SavedFile {
+    pub const SLOTS: u32 = 4;
+
+    /// For a change that has not been answered. `None` if this does not say.
+    pub fn includes(&self, change: ChangeId) -> Option<bool> {
+        (change.slot < Self::SLOTS).then(|| self.own_changes.contains(&change))
+    }
 }
 
 impl Request for Recall {

@@ -3,7 +3,7 @@
 use std::cmp::Ordering;
 
 use larkfs_base::{Ino, LeaseId, NodeId};
-use larkfs_meta::{ChangeId, Done, Refusal};
+use larkfs_meta::{Attr, ChangeId, Done, Refusal, SavedFile};
 use serde::{Deserialize, Serialize};
 
 use crate::{Draft, State, keys};
@@ -54,6 +54,14 @@ impl State<'_> {
             known.lease > lease
                 || known.lease == lease && matches!(known.presence, Presence::StruckOff { .. })
         })
+    }
+
+    /// `attr` must be of this state.
+    pub fn saved_file(self, attr: Attr, node: NodeId) -> SavedFile {
+        let receipts = (0..SavedFile::SLOTS).filter_map(|slot| self.get(keys::receipt(node, slot)));
+        let own =
+            receipts.filter(|(_, receipt)| matches!(receipt, Ok(Done::Inode(it)) if it.ino == attr.ino));
+        SavedFile { attr, own_changes: own.map(|(id, _)| id).collect() }
     }
 
     /// `None` only if the change has yet to be made. A straggler that its client has long since

@@ -39,11 +39,11 @@ impl LentPages {
 impl Vfs {
     /// Another machine's save waits for this, and so does every later one. It keeps no token meanwhile, so the inode's lock
     /// comes in the end. The exception is a truncation beside dirty pages, which Linux keeps until that is answered (K52).
-    pub(crate) async fn reach_for_save(self: Rc<Self>, pages: Rc<FilePages>, size: u64) {
+    pub(crate) async fn reach_for_save(self: Rc<Self>, pages: Rc<FilePages>, size: u64, known: Option<Attr>) {
         let (vfs, vnode, file) = (self.clone(), pages.vnode(), pages.clone());
         pages.notices.update(|count| count + 1);
         let mut settled = pin!(self.detach(async move {
-            vfs.settle_size_unasked(vnode).await;
+            vfs.settle_size_unasked(vnode, known).await;
             vfs.await_former_ends(vnode).await;
             vfs.await_writers_growth(&file, size).await;
             file.deadlocked_since.take();

@@ -107,7 +107,7 @@ impl Session {
     }
 
     async fn obey_recall(&self, recall: Recall) -> Vec<Token> {
-        let Recall { shard, serial, tokens, size, is_truncation, moved_to } = recall;
+        let Recall { shard, serial, tokens, size, is_truncation, moved_to, saved } = recall;
         self.host().meters().add("client_recalls", 1);
         self.meet_term(shard, serial.term);
         let mut kept = self.0.move_turns.kept(shard, &tokens, self.0.lease.get());
@@ -135,10 +135,11 @@ impl Session {
         {
             kept.push(Token::Unsaved(file.ino));
         }
+        let known = saved.and_then(|saved| self.attr_by_notice(saved, serial));
         self.let_go(tokens.clone());
         drop(writes_kept_out);
         if let Some(ino) = resized {
-            self.grow(ino, size);
+            self.grow(ino, size, known);
         }
         match tokens[..] {
             [Token::Owner(ino)] => self.0.kernel.renew_owner(ino).await,

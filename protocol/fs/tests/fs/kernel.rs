@@ -129,7 +129,7 @@ async fn write_back(client: Client, kept: Rc<RefCell<Kept>>, ino: Ino) {
 }
 
 impl Kernel for KeepingKernel {
-    fn grow(&self, _: Ino, _: u64) -> Forgetting {
+    fn grow(&self, _: Ino, _: u64, _: Option<larkfs_fs::Attr>) -> Forgetting {
         let Some(time) = self.growing_time.get() else { return async {}.boxed_local() };
         self.growing_until.update(|until| until.max(self.host.now()) + time);
         self.host.sleep_until(self.growing_until.get()).boxed_local()

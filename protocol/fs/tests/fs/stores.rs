@@ -209,7 +209,7 @@ fn a_late_recall_of_an_ended_leases_pages_leaves_none_without_a_token() {
 
     back.kernel.writing_until.set(back.computer.host().now() + 2 * SLOW_DROP);
     let (shard, serial, tokens) = (ino.shard(), Serial::default(), vec![Token::Inode(ino), Token::Map(ino)]);
-    let recall = Recall { shard, serial, tokens, size: 0, is_truncation: false, moved_to: None };
+    let recall = Recall { shard, serial, tokens, size: 0, is_truncation: false, moved_to: None, saved: None };
     let (rpc, holder) = (writer.node.view().rpc().clone(), back.node.view().me());
     let obeyed =
         writer.computer.spawn(async move { rpc.call_urgently(holder, &recall, LEASE_ENDS).await.unwrap() });
