@@ -21,9 +21,11 @@ use larkfs_meta::{Attr, Token};
 
 use crate::Manager;
 
-/// A round that is wanted before the last has ended begins this long after it for each node that it had to tell. That bounds
-/// the share of a manager's time that one file can take.
-const PACE: Duration = Duration::from_micros(100);
+/// A round that is wanted before the last has ended is **paced**: from the start of that, it waits this many times as long as half
+/// of its notices took. That bounds the share of the machines' time that one file's notices take, however slow they are.
+const PACE: u32 = 4;
+/// For each notice of the last round. Half of a few may be waiting for anything, and cost little.
+const PACED_TIME_MAX: Duration = Duration::from_millis(1);
 /// A file that has had no save for so long is forgotten, which costs its next save one notice to each node.
 const KEPT_FOR: Duration = Duration::from_secs(5);
 
@@ -54,8 +56,10 @@ struct Round {
     is_paced: bool,
     /// `None` until it has begun.
     awaited: RefCell<Option<BTreeSet<LeaseId>>>,
-    /// At most one node is still awaited.
-    nearly_over: Signal,
+    /// Of those that were awaited at first.
+    half: Cell<usize>,
+    /// Only that many are left, or at most one.
+    progressed: Signal,
 }
 
 /// A node, and the version that its notice must at least stand for.
@@ -79,8 +83,9 @@ impl File {
     fn join_next_round(&self, writer: LeaseId) -> Rc<Round> {
         let new = || {
             self.round_wanted.notify();
-            let (is_paced, (awaited, nearly_over)) = (self.rounds_under_way.get() > 0, Default::default());
-            Rc::new(Round { sole_writer: Some(writer).into(), is_paced, awaited, nearly_over })
+            let (is_paced, (awaited, half, progressed)) =
+                (self.rounds_under_way.get() > 0, Default::default());
+            Rc::new(Round { sole_writer: Some(writer).into(), is_paced, awaited, half, progressed })
         };
         let round = self.next_round.borrow_mut().get_or_insert_with(new).clone();
         round.sole_writer.update(|sole| sole.filter(|&it| it == writer));
@@ -93,15 +98,21 @@ impl Round {
     async fn until_others_are_told(self: Rc<Self>, writer: LeaseId) {
         let are_told =
             || self.awaited.borrow().as_ref().is_some_and(|all| all.iter().all(|&it| it == writer));
-        self.nearly_over.wait_until(are_told).await
+        self.progressed.wait_until(are_told).await
+    }
+
+    async fn until_half_are_told(&self) {
+        self.progressed
+            .wait_until(|| self.awaited.borrow().iter().any(|all| all.len() <= self.half.get()))
+            .await
     }
 
     fn change_awaited(&self, change: impl FnOnce(&mut BTreeSet<LeaseId>)) {
         let mut awaited = self.awaited.borrow_mut();
         let awaited = awaited.get_or_insert_default();
         change(awaited);
-        if awaited.len() <= 1 {
-            self.nearly_over.notify();
+        if awaited.len() <= 1 || awaited.len() == self.half.get() {
+            self.progressed.notify();
         }
     }
 }
@@ -142,10 +153,13 @@ impl Manager {
             let attr = self.applied(|state| state.attr(ino)).await;
             file.next_round.take();
             let due = attr.map(|it| self.due_notices(ino, &file, &round, it.version)).unwrap_or_default();
-            paced_until = self.host().now() + PACE * due.len() as u32;
+            let (began, time_max) = (self.host().now(), PACED_TIME_MAX * due.len() as u32);
+            round.half.set(due.len() / 2);
             round.change_awaited(|awaited| awaited.extend(due.iter().map(|(lease, ..)| lease)));
             file.rounds_under_way.update(|count| count + 1);
-            self.spawn(self.clone().run_round(ino, file.clone(), round, due));
+            self.spawn(self.clone().run_round(ino, file.clone(), round.clone(), due));
+            let _or_they_are_stuck = self.host().timeout(time_max / PACE, round.until_half_are_told()).await;
+            paced_until = began + time_max.min((self.host().now() - began) * PACE);
             let wanted = file.round_wanted.wait_until(|| next_round().is_some());
             let _or_the_file_is_quiet = self.host().timeout(KEPT_FOR, wanted).await;
         }
