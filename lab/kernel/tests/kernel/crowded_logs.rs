@@ -99,13 +99,27 @@ impl Crowd {
         })
     }
 
+    /// As `tail -f` does. It gives all that it has read.
+    fn begin_following(&self, machine: usize) -> Outcome<Vec<u8>> {
+        let (station, is_over) = (&self.stations[machine], self.is_over.clone());
+        let (log, host, mut random) = (station.open("log"), station.computer.host(), self.world.random());
+        station.computer.spawn(async move {
+            let mut seen = Vec::new();
+            while !is_over.get() {
+                seen.extend(log.read(seen.len() as u64, 1 << 20).await.unwrap());
+                host.sleep(Duration::from_millis(random.u64(..100))).await;
+            }
+            seen
+        })
+    }
+
     fn finish<'a>(&self, jobs: impl IntoIterator<Item = &'a Outcome<()>> + Clone) {
         let are_done = || jobs.clone().into_iter().all(Outcome::is_ready);
         assert!(self.world.run_until(Duration::from_secs(120), are_done), "the crowd stands still");
     }
 
     /// The log has nothing but whole lines, each machine's once and in order, with all that were begun `since` then and saved.
-    fn check_log(&self, reader: &Workstation, since: Duration) {
+    fn check_log(&self, reader: &Workstation, since: Duration) -> Vec<u8> {
         let log = reader.on(&reader.open("log"), async |it| it.read(0, 1 << 24).await.unwrap());
         let mut numbers = BTreeMap::<usize, Vec<usize>>::new();
         for bytes in log.chunks(LINE_BYTES) {
@@ -119,6 +133,7 @@ impl Crowd {
             let is_there = numbers.get(&call.machine).is_some_and(|it| it.contains(&call.number));
             assert!(is_there, "the log lacks {:?}", line(call.machine, call.number));
         }
+        log
     }
 }
 
@@ -253,6 +268,17 @@ fn a_save_that_leaves_the_size_is_no_news_to_those_who_have_it() {
 }
 
 #[test]
+fn a_notice_leaves_nothing_to_ask() {
+    let (_world, stations) = cluster();
+    stations[0].save("log", "");
+    let _open = Vec::from_iter(stations[1..].iter().map(|it| it.open("log")));
+    stations[0].append("log", "first");
+    let before = total(&stations[1..], &["client_asks"]);
+    (0..10).for_each(|_| stations[0].append("log", "next"));
+    assert_eq!(total(&stations[1..], &["client_asks"]), before);
+}
+
+#[test]
 fn a_save_that_brings_an_earlier_size_back_is_news() {
     const BYTES: usize = 10_000;
     let (_world, [writer, mapper, ..]) = cluster();
@@ -262,4 +288,45 @@ fn a_save_that_brings_an_earlier_size_back_is_news() {
         writer.save("table", [fill; BYTES]);
         assert_eq!(mapper.on(&mapped, async |it| it.load(BYTES as u64 - 1, 1).await), Ok(vec![fill]));
     }
+}
+
+/// How many lines 24 machines add in two seconds, while `followers` others keep reading what is new.
+fn lines_beside(followers: usize) -> usize {
+    let (crowd, appenders) = (Crowd::new(24 + followers, 1), STORES..STORES + 24);
+    let jobs = Vec::from_iter(appenders.clone().map(|it| crowd.begin(it, Habit::Reopens, usize::MAX)));
+    let followers = Vec::from_iter((0..followers).map(|it| crowd.begin_following(appenders.end + it)));
+    crowd.world.run_for(Duration::from_secs(2));
+    crowd.is_over.set(true);
+    crowd.finish(&jobs);
+    assert!(crowd.world.run_until(CALL_TIME_MAX, || followers.iter().all(Outcome::is_ready)));
+    let log = crowd.check_log(&crowd.stations[0], Duration::ZERO);
+    assert!(followers.iter().flat_map(Outcome::take).all(|seen| !seen.is_empty() && log.starts_with(&seen)));
+    log.len() / LINE_BYTES
+}
+
+#[test]
+fn followers_interrupt_the_appenders_together() {
+    let [beside_few, beside_many] = [2, 20].map(lines_beside);
+    println!("{beside_few} lines beside 2 followers, and {beside_many} beside 20");
+    assert!(2 * beside_many > beside_few);
+}
+
+/// A cached append that crosses a page keeps its kernel's size from rising until it has the token, and the line for that is long.
+#[test]
+fn no_save_stops_waiting_for_a_kernel_whose_append_stands_in_line() {
+    const BYTES: usize = 3000;
+    let crowd = Crowd::new(12, 1);
+    crowd.stations[0].save("log", [0; BYTES]);
+    let open = async |it: Program| it.open("log", flags(AccessMode::ReadWrite)).await.unwrap();
+    let files = Vec::from_iter(crowd.stations[STORES..].iter().map(|it| (it, it.run(open))));
+    crowd.stations.iter().for_each(|it| it.computer.set_disk_latency(Duration::from_millis(150)));
+    let jobs = Vec::from_iter(files.into_iter().map(|(station, file)| {
+        let reader = station.open("log");
+        station.computer.spawn(async move {
+            file.append(vec![1; BYTES]).await.and(file.close().await).unwrap();
+            drop(reader);
+        })
+    }));
+    crowd.finish(&jobs);
+    assert_eq!(total(&crowd.stations, &["mount_growths_barred"]), 0);
 }

@@ -9,7 +9,7 @@ use std::time::Duration;
 use futures::FutureExt;
 use futures::future::{LocalBoxFuture, OptionFuture, pending, ready};
 use larkfs_base::{Bytes, Ino, Instant, MIB};
-use larkfs_fs::{Client, Forgetting, Handle, Kernel, Lineage, Result};
+use larkfs_fs::{Attr, Client, Forgetting, Handle, Kernel, Lineage, Result};
 use larkfs_host::{Host, Signal};
 
 /// Longer than a commit takes, so that a client which does not wait for it is caught.
@@ -49,6 +49,8 @@ pub struct KeepingKernel {
     /// If set, it deals with notices of growth one at a time, and each takes this long.
     pub growing_time: Cell<Option<Duration>>,
     growing_until: Cell<Instant>,
+    /// What the last such notice has spared it from asking.
+    pub known_by_notice: Cell<Option<Attr>>,
     /// A program's `write` has the inode's lock until then.
     pub writing_until: Cell<Instant>,
     /// By thread. Any other cannot be seen.
@@ -73,6 +75,7 @@ impl KeepingKernel {
             forgetting_time,
             growing_time,
             growing_until,
+            known_by_notice: Cell::default(),
             writing_until,
             lineages: Rc::default(),
             looks: Cell::default(),
@@ -129,7 +132,8 @@ async fn write_back(client: Client, kept: Rc<RefCell<Kept>>, ino: Ino) {
 }
 
 impl Kernel for KeepingKernel {
-    fn grow(&self, _: Ino, _: u64, _: Option<larkfs_fs::Attr>) -> Forgetting {
+    fn grow(&self, _: Ino, _: u64, known: Option<Attr>) -> Forgetting {
+        self.known_by_notice.set(known);
         let Some(time) = self.growing_time.get() else { return async {}.boxed_local() };
         self.growing_until.update(|until| until.max(self.host.now()) + time);
         self.host.sleep_until(self.growing_until.get()).boxed_local()
