@@ -21,7 +21,7 @@ use crate::settling::{PATIENCE, PEEK_INTERVAL, STARVATION_TIME_MAX};
 use crate::types::Origin;
 use crate::vfs::Vfs;
 
-/// How long a truncation waits while a call here waits for the file's token without a break. That is longer than a dead holder takes.
+/// How long a save waits while a call here waits for the file's token without a break. That is longer than a dead holder takes.
 const DEADLOCK_TIME_MAX: Duration = Duration::from_secs(3);
 
 /// Ends once the pages that were last [lent](Vfs::lend_pages) have been dropped.
@@ -49,8 +49,7 @@ impl Vfs {
             file.deadlocked_since.take();
         }));
         while self.host.timeout(STUCK_AFTER, &mut settled).await.is_err() {
-            let may_be_circle = self.client.may_keep_holder_waiting(vnode.ino())
-                && (pages.writing.pauses.lock.has_idler() || self.may_await_others(&pages));
+            let may_be_circle = pages.writing.pauses.lock.has_idler() || self.may_await_others(&pages);
             pages.deadlocked_since.update(|since| since.or(Some(self.host.now())).filter(|_| may_be_circle));
             if pages.deadlocked_since.get().is_some_and(|since| self.host.now() - since >= DEADLOCK_TIME_MAX)
             {

@@ -115,8 +115,6 @@ impl Session {
             return kept;
         }
         let resized = resized_file(&tokens);
-        let truncated = resized.filter(|_| is_truncation).and_then(|ino| self.0.files.file(ino));
-        let _awaited = truncated.map(|file| file.begin(Activity::KeepingHolderWaiting));
         let mut writes_kept_out = None;
         if let Some(ino) = tokens.first().map(Token::ino).filter(|_| is_truncation && resized.is_none()) {
             let mode = tokens.iter().find_map(Token::write_mode);

@@ -4,13 +4,12 @@
 //! ask. Appends begin there too. So for each file that has a handle here, even a write-only one, its manager has this
 //! node down for [`Token::Inode`] or [`Token::Size`]: whenever one goes back, the node says if it still has a handle.
 
-use larkfs_base::{Ino, Level};
+use larkfs_base::Ino;
 use larkfs_host::Budget;
 use larkfs_meta::{Attr, SavedFile, Serial, Token};
 
 use super::Session;
 use crate::Result;
-use crate::files::Activity;
 
 /// A node may have thousands of files open. Asking about them all at once would delay the renewal of its lease.
 const SIZES_FOLLOWED_AT_ONCE_MAX: usize = 64;
@@ -42,19 +41,9 @@ impl Session {
         self.0.invalidations.has_pages_before(ino, u64::MAX)
     }
 
-    /// A save gives its token up while it waits for other kernels, but a truncation may not be able to. Before level 9, the
-    /// notice of one that has been withdrawn too late passes for that of a save.
-    pub fn may_keep_holder_waiting(&self, ino: Ino) -> bool {
-        !self.0.view.map().allows(Level(9))
-            || self.0.files.file(ino).is_some_and(|it| it.tenure.is(Activity::KeepingHolderWaiting))
-    }
-
     pub async fn follow_size(&self, ino: Ino) -> Result<()> {
         if self.0.files.is_read(ino) {
-            let open = self.0.files.count_open(ino);
-            // The node's own calls wait for its recovery.
-            let _awaited = open.file.begin(Activity::KeepingHolderWaiting);
-            self.grow(ino, self.confirm_open(&open, false).await?.size, None);
+            self.grow(ino, self.confirm_open(&self.0.files.count_open(ino), false).await?.size, None);
             self.wait_for_pages(ino).await;
         }
         Ok(())
