@@ -11,6 +11,7 @@ use std::time::Duration;
 
 use futures::FutureExt;
 use futures::future::{OptionFuture, Shared};
+use larkfs_base::Instant;
 use larkfs_fs::Attr;
 
 use crate::error::{Error, Result};
@@ -21,7 +22,8 @@ use crate::settling::{PATIENCE, PEEK_INTERVAL, STARVATION_TIME_MAX};
 use crate::types::Origin;
 use crate::vfs::Vfs;
 
-/// How long a save waits while a call here waits for the file's token without a break. That is longer than a dead holder takes.
+/// How long a save waits while a call here waits for the file's token without a break, and nobody else gets on. That is longer
+/// than a dead holder takes.
 const DEADLOCK_TIME_MAX: Duration = Duration::from_secs(3);
 
 /// Ends once the pages that were last [lent](Vfs::lend_pages) have been dropped.
@@ -36,23 +38,58 @@ impl LentPages {
     }
 }
 
+/// For how long a notice may have been part of a circle. While the file's size keeps changing, its token is passing along a line.
+#[derive(Default)]
+pub(crate) struct Standstill {
+    since: Cell<Option<Instant>>,
+    size: Cell<u64>,
+}
+
+impl Standstill {
+    fn note_size(&self, size: u64) {
+        if self.size.replace(size) != size {
+            self.end();
+        }
+    }
+
+    fn end(&self) {
+        self.since.take();
+    }
+
+    fn lasted(&self, now: Instant) -> Duration {
+        self.since.update(|since| since.or(Some(now)));
+        now - self.since.get().unwrap_or(now)
+    }
+}
+
 impl Vfs {
     /// Another machine's save waits for this, and so does every later one. It keeps no token meanwhile, so the inode's lock
     /// comes in the end. The exception is a truncation beside dirty pages, which Linux keeps until that is answered (K52).
     pub(crate) async fn reach_for_save(self: Rc<Self>, pages: Rc<FilePages>, size: u64, known: Option<Attr>) {
         let (vfs, vnode, file) = (self.clone(), pages.vnode(), pages.clone());
         pages.notices.update(|count| count + 1);
+        let is_asking = Rc::new(Cell::new(true));
+        let asking = is_asking.clone();
         let mut settled = pin!(self.detach(async move {
-            vfs.settle_size_unasked(vnode, known).await;
+            let note_answer = |size| {
+                asking.set(false);
+                file.standstill.note_size(size);
+            };
+            vfs.settle_size_unasked(vnode, known, note_answer).await;
+            asking.set(false);
             vfs.await_former_ends(vnode).await;
             vfs.await_writers_growth(&file, size).await;
-            file.deadlocked_since.take();
+            file.standstill.end();
         }));
         while self.host.timeout(STUCK_AFTER, &mut settled).await.is_err() {
+            // A manager that is slow to answer is part of no circle.
+            if is_asking.get() {
+                continue;
+            }
             let may_be_circle = pages.writing.pauses.lock.has_idler() || self.may_await_others(&pages);
-            pages.deadlocked_since.update(|since| since.or(Some(self.host.now())).filter(|_| may_be_circle));
-            if pages.deadlocked_since.get().is_some_and(|since| self.host.now() - since >= DEADLOCK_TIME_MAX)
-            {
+            if !may_be_circle {
+                pages.standstill.end();
+            } else if pages.standstill.lasted(self.host.now()) >= DEADLOCK_TIME_MAX {
                 if self.kernel.peek(vnode).await.is_some_and(|copy| copy.size < size) {
                     self.bar(&pages).await;
                 }
