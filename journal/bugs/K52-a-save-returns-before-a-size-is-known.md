@@ -26,3 +26,6 @@ In a true circle, waiting on would hang both machines. Giving up the lease would
 
 ## The second fix
 No save but a truncation beside dirty pages now keeps a token through its notices, so the others wait with no limit ([inode-lock.md](../inode-lock.md)). `so_it_does_beside_a_write_that_waits` passes. The rest is a limit of Linux, with a test in `turns.rs`.
+
+## A long line is no circle
+An independent run of 600 nodes saw the limit run out for plain appends. [crowded-logs.md](../crowded-logs.md#a-notices-time-limit-k52) has the cause and the cure.

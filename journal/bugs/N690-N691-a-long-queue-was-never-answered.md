@@ -28,6 +28,7 @@ On 32 real nodes that append to 40 logs, the largest node now takes 172 MiB, whe
 **Tests.** `crowds.rs` among the client's tests, and a unit test of who shares an answer. An assertion holds the wrapper of each request to 4 KiB.
 
 ## What is left
+The first two of these have since been cured, as [crowded-logs.md](../crowded-logs.md) tells.
 An independent study traced the rest on real nodes, on eight cores of one busy host, with one run for most figures.
 
 1. **Every save is announced to every opener, and each asks back.** It gets 256 extents that it cannot cache. At 128 machines an append costs 107 notices, 118 questions and 870 KB. Whoever waits has the file open, so waiting makes each call dearer.
