@@ -13,7 +13,7 @@
 | When? | As the unlock is proposed. The next request is planned after it, and commits only if it does. | |
 | What of a newcomer who can wait? | Its request says so (`in_turn`, level 9), and is refused while the bytes are kept for somebody earlier. | A node makes one change of a file's locks at a time. A request that waited at the manager would hold up the very unlock that it waits for. |
 | And one who cannot, or a node of level 8? | It waits for the offers to be taken, once, and then the log decides. | P11 allows no refusal without a holder. |
-| Shared locks that overlap for ever? | The first waiter who is blocked *guards* its bytes for 200 ms. If locks outlast that, it stops until those have gone, and then guards for twice as long. | Strict order deadlocks programs that work on Linux: `flock -s F flock -s F true` would wait behind a writer that waits for it. A guard that merely grew with its age would have every reader wait for as long as one long holder. |
+| Shared locks that overlap for ever? | The first waiter who is blocked *guards* its bytes for 200 ms. If locks outlast that, it stops until those have gone, and then guards for twice as long, [up to 3.2 s](bugs/N960-guards-grew-without-end.md). | Strict order deadlocks programs that work on Linux: `flock -s F flock -s F true` would wait behind a writer that waits for it. A guard that merely grew with its age would have every reader wait for as long as one long holder. |
 | A waiter that is interrupted or killed? | Its node says so (`LeaveLine`, level 9). The answer says whether a lock is held, since a signal must not end a wait for one that is merely kept. | Waiters with a time limit leave from the front, so in a crowd of them every turn would begin with offers to nobody. |
 | One whose machine has died? | Its offer runs out. After two such, all calls are ended, and those who are there ask again and keep their places. | At 50 ms each, a machine with 40 waiters would cost 2 s. |
 | One who is always late? | Only earlier places can keep bytes from it, and its offer doubles with each miss, up to a second. | If any offer could refuse it, a line of slow machines would never move. |

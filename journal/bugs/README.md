@@ -489,9 +489,9 @@ The *first audit of the code* is the [hostile reading of `d214d2e`](../open-bugs
 - [N669](N669-many-mappings-hang-a-machine.md): Stores in 7,000 mapped files and a pause hang the machine.
 - [N692](N692-an-unlock-wakes-every-waiter.md): A contested lock passed five times a second.
 - [N693, N695](N693-N695-a-save-in-place-is-sliced.md): Readers cut a save in place into slices of 5 ms.
-- [N692](N692-an-unlock-wakes-every-waiter.md): A contested lock passes five times a second.
 - [N693, N695, N452](N693-N695-N452-a-save-in-place-is-sliced.md): Readers cut a save in place into slices of 5 ms.
 - [N694](N694-listing-a-busy-directory.md): Listing a busy directory is slow, and holds its writers up.
+- [N960](N960-guards-grew-without-end.md): Shared locks waited ever longer behind an exclusive waiter.
 - [N940](N940-status-hid-standstills.md): Status said only `ok` while calls stood still for minutes.
 - [N696](N696-status-is-degraded-under-load.md): Status says `degraded` under plain load.
 - [N694](N694-listing-a-busy-directory.md): Listing a busy directory was slow, and held its writers up.

@@ -1,6 +1,6 @@
 //! N692. The line in which a lock's waiters stand: who is served when, and what those who have gone cost the rest.
 
-use std::cell::RefCell;
+use std::cell::{Cell, RefCell};
 use std::ops::Range;
 use std::rc::Rc;
 use std::time::Duration;
@@ -284,4 +284,40 @@ fn a_deadlock_is_found_amid_a_line() {
     assert!(scene.finish(&others) < millis(5000));
     let outcomes = crossed.map(|it| it.take().unwrap());
     assert!(outcomes.contains(&Ok(())) && outcomes.contains(&Err(Refusal::Deadlock.into())), "{outcomes:?}");
+}
+
+/// N960.
+#[test]
+fn jobs_whose_steps_share_their_lock_lose_little_time_to_a_waiter() {
+    let scene = Scene::new(3, LockFamily::Flock);
+    let (steps, longest) = (Rc::new(Cell::new(0)), Rc::new(Cell::new(Duration::ZERO)));
+    for id in 0..2 {
+        let (it, steps, longest) = (scene.machine(id as usize), steps.clone(), longest.clone());
+        let (fs, host, handle) = (it.node.fs(), it.computer.host(), it.open(scene.ino, Access::Read));
+        let (job, step) = (scene.shared(id), scene.shared(10 + id));
+        it.computer.spawn(async move {
+            loop {
+                fs.lock(handle, job.clone(), true).await.unwrap();
+                for _ in 0..10 {
+                    let asked = host.now();
+                    fs.lock(handle, step.clone(), true).await.unwrap();
+                    longest.update(|it| it.max(host.now() - asked));
+                    steps.update(|count| count + 1);
+                    host.sleep(millis(70)).await;
+                    fs.unlock(handle, step.owner, WHOLE).await.unwrap();
+                }
+                fs.unlock(handle, job.owner, WHOLE).await.unwrap();
+            }
+        });
+        scene.world.run_for(millis(350));
+    }
+    let steps_in_two_minutes = || {
+        steps.set(0);
+        scene.world.run_for(Duration::from_secs(120));
+        steps.get()
+    };
+    let alone = steps_in_two_minutes();
+    let _waiter = scene.visit(2, scene.exclusive(100), millis(1));
+    let beside = steps_in_two_minutes();
+    assert!(beside > alone * 4 / 5 && longest.get() < millis(3500), "{beside} of {alone}, {longest:?}");
 }

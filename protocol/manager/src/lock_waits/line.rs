@@ -6,6 +6,7 @@
 //!
 //! Linux has no guard, and programs rely on that: a holder of a shared lock may wait for a child that takes another. So a
 //! guard gives up after a while. It tries again, for twice as long, once the locks that have outlasted it have gone.
+//! If even the longest guard has been outlasted, the holders may be waiting for those behind it, so all guards rest.
 //!
 //! All of this only decides who asks the log first. Nothing here grants a lock, or need outlive the manager.
 
@@ -25,6 +26,8 @@ const OFFER_TIME_MIN: Duration = Duration::from_millis(50);
 const OFFER_TIME_MAX: Duration = Duration::from_secs(1);
 const OFFERS_MAX: usize = 64;
 const GUARD_TIME_MIN: Duration = Duration::from_millis(200);
+const GUARD_TIME_MAX: Duration = Duration::from_millis(3200);
+const GUARDS_REST: Duration = Duration::from_secs(30);
 /// After the end of a waiter's last call.
 const PLACE_KEPT_FOR: Duration = Duration::from_secs(1);
 const MUSTER_INTERVAL_MIN: Duration = Duration::from_millis(200);
@@ -52,6 +55,7 @@ pub(super) struct Line {
     offers: BTreeMap<Number, Instant>,
     guard: Option<Number>,
     guarded_since: Option<Instant>,
+    guards_rest_until: Instant,
     /// The holders that waiters of other nodes have been found to wait for.
     awaited: BTreeSet<LeaseId>,
     has_news_of_awaited: bool,
@@ -180,7 +184,10 @@ impl Line {
             self.muster(now);
         }
         if let Some(guard) = self.guard.filter(|_| self.end_of_guard().is_some_and(|end| end <= now)) {
-            self.places.entry(guard).and_modify(|it| it.guard_time *= 2);
+            if self.places[&guard].guard_time == GUARD_TIME_MAX {
+                self.guards_rest_until = now + GUARDS_REST;
+            }
+            self.places.entry(guard).and_modify(|it| it.guard_time = GUARD_TIME_MAX.min(2 * it.guard_time));
             (self.stubborn, self.guarded_since) = (self.held.still_in(&self.held), None);
         }
         self.serve(now);
@@ -266,6 +273,7 @@ impl Line {
         if is_free {
             self.offer(number, now);
         } else if self.guard.is_none_or(|guard| number < guard)
+            && now >= self.guards_rest_until
             && self.stubborn.in_the_way(lease, lock).is_none()
         {
             self.guard = Some(number);
