@@ -218,3 +218,14 @@ fn tokens_from_a_quiet_time_cost_no_questions() {
     let questions = farm.questions(async |it| browse(it, "frames").await);
     assert!(questions <= 20, "{questions} questions");
 }
+
+/// Each of its two names is looked up, and the directory's attributes come with those answers.
+#[test]
+fn a_frame_asks_twice() {
+    let farm = Farm::new(100);
+    let asks = || (1..4).map(|render| farm.count(render, "client_asks")).sum::<u64>();
+    let (asks_before, frames_before) = (asks(), farm.frames.get());
+    farm.world.run_for(Duration::from_secs(3));
+    let (asks, frames) = (asks() - asks_before, farm.frames.get() - frames_before);
+    assert!(asks < frames * 9 / 4, "{asks} questions for {frames} frames");
+}

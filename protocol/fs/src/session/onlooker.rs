@@ -12,7 +12,7 @@ const WITHHELD_FILES_MAX: usize = 1024;
 impl Session {
     /// For the answer to a lookup.
     pub(super) fn note_withheld(&self, answer: &Answer<Found>) {
-        let [Fact::Name { dir, name, .. }, Fact::Inode(view)] = &answer.facts[..] else { return };
+        let [Fact::Name { dir, name, .. }, Fact::Inode(view), ..] = &answer.facts[..] else { return };
         let (ino, mut withheld) = (view.attr.ino, self.0.withheld_files.borrow_mut());
         if view.attr.kind != Kind::File || answer.tokens.contains(&Token::Name(*dir, name.clone())) {
             withheld.remove(&ino);
