@@ -87,7 +87,7 @@ impl BusyDirectories {
             && self.is_busy_for(dir, node, now + (QUIET_TIME - HOT_GAP_MAX))
     }
 
-    pub fn is_busy_for(&self, dir: Ino, node: NodeId, now: Instant) -> bool {
+    fn is_busy_for(&self, dir: Ino, node: NodeId, now: Instant) -> bool {
         self.directories.get(&dir).is_some_and(|changes| match changes.last_changer == Some(node) {
             true => now < changes.busy_for_last_changer_until,
             false => now < changes.busy_until,

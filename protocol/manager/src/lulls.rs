@@ -13,7 +13,7 @@ use std::time::Duration;
 
 use larkfs_base::{Ino, Instant, NodeId};
 use larkfs_host::{Host, Signal};
-use larkfs_meta::{Fact, Kind, LULL_MAX, Token};
+use larkfs_meta::{Entry, Fact, Kind, LULL_MAX, Name, Token};
 
 use crate::Manager;
 
@@ -26,8 +26,10 @@ const HOLD_MAX: Duration = Duration::from_millis(500);
 const SWEEP_PERIOD: Duration = Duration::from_secs(1);
 /// For one shard. Further glances come with no lull.
 const FILES_MAX: usize = 1 << 17;
-/// A directory is judged by so many of its first names. With fewer, its lull is no longer than a recall would be.
+/// A directory is judged by so many of its first names.
 const SAMPLE_NAMES: usize = 32;
+/// With fewer files among them, it is small, or a glance would leave most of it out.
+const SAMPLE_FILES_MIN: usize = 24;
 
 #[derive(Default)]
 pub(crate) struct Lulls {
@@ -158,21 +160,12 @@ impl Lulls {
 impl Manager {
     /// Whether a node that lists the directory is to go by glances. This node's own questions cost no round trip.
     pub(crate) async fn calls_for_glances(&self, dir: Ino, node: NodeId) -> bool {
-        let (is_hot, is_watched) = {
-            let (tokens, now) = (self.tokens.borrow(), self.host().now());
-            let is_watched = tokens.watched_directories.withholds(&Token::Listing(dir), node, now);
-            let busy = &tokens.busy_directories;
-            (busy.is_hot_for(dir, node, now), is_watched && busy.is_busy_for(dir, node, now))
-        };
-        if node == self.view.me() || !is_hot && !is_watched {
-            return false;
-        }
-        let sample = self.applied(|state| state.entries(dir, None, SAMPLE_NAMES)).await.unwrap_or_default();
-        let files =
-            sample.iter().filter(|(_, it)| it.kind != Kind::Directory && it.ino.shard() == self.shard);
-        // A glance leaves the others out.
-        let is_mostly_files = files.count() * 4 > sample.len() * 3;
-        is_mostly_files && if sample.len() < SAMPLE_NAMES { is_watched } else { is_hot }
+        let is_file =
+            |(_, entry): &&(Name, Entry)| entry.kind != Kind::Directory && entry.ino.shard() == self.shard;
+        let has_files = |sample: Vec<_>| sample.iter().filter(is_file).count() >= SAMPLE_FILES_MIN;
+        node != self.view.me()
+            && self.tokens.borrow().busy_directories.is_hot_for(dir, node, self.host().now())
+            && self.applied(|state| state.entries(dir, None, SAMPLE_NAMES)).await.is_ok_and(has_files)
     }
 
     /// Before a glance is read. A successor need not wait for this node (see `residents`), so that gets no lull.

@@ -128,15 +128,11 @@ impl WatchedDirectories {
         }
     }
 
-    /// Unless the node asks for it again and again.
-    pub fn withholds(&self, token: &Token, node: NodeId, now: Instant) -> bool {
-        let watch = self.withheld.get(token).and_then(|dir| self.directories.get(dir));
-        watch.is_some_and(|watch| now < watch.ends && watch.last_changer != Some(node))
-    }
-
     pub fn refuses(&mut self, token: &Token, node: NodeId, now: Instant) -> bool {
-        self.withholds(token, node, now)
-            && (self.withheld.get(token).and_then(|dir| self.directories.get_mut(dir)))
-                .is_some_and(|watch| watch.refusals.count(node, now) <= REFUSALS_MAX)
+        self.withheld.get(token).and_then(|dir| self.directories.get_mut(dir)).is_some_and(|watch| {
+            now < watch.ends
+                && watch.last_changer != Some(node)
+                && watch.refusals.count(node, now) <= REFUSALS_MAX
+        })
     }
 }

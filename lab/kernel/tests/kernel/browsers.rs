@@ -229,18 +229,3 @@ fn a_frame_asks_twice() {
     let (asks, frames) = (asks() - asks_before, farm.frames.get() - frames_before);
     assert!(asks < frames * 9 / 4, "{asks} questions for {frames} frames");
 }
-
-#[test]
-fn a_few_scenes_that_an_artist_keeps_saving_are_shown_with_two_questions() {
-    let (world, [artist, .., browser]) = cluster();
-    artist.run(async |it| it.mkdir("shot").await.unwrap());
-    let questions = Vec::from_iter((0..20).map(|save| {
-        artist.run(async move |it| publish(&it, &format!("shot/{}", save % 4)).await);
-        world.run_for(Duration::from_secs(1));
-        let asks = || browser.computer.host().meters().count("client_asks");
-        let before = asks();
-        browser.run_as(ARTIST, async |it| browse(it, "shot").await);
-        asks() - before
-    }));
-    assert!(questions[10..].iter().all(|&it| it <= 3), "{questions:?}");
-}

@@ -128,18 +128,9 @@ impl Visit {
         self.names_listed.saturating_sub(self.progress.names())
     }
 
-    fn wants_lull(&self, is_for_stat: bool) -> bool {
-        let has_begun =
-            self.progress.lookups > 0 || self.progress.walks > 1 || is_for_stat && self.is_small();
-        has_begun && !self.is_using && !self.is_asking && self.names_left() >= self.names_per_lull_min()
-    }
-
-    fn is_small(&self) -> bool {
-        self.names_listed < 2 * NAMES_PER_LULL_MIN
-    }
-
-    fn names_per_lull_min(&self) -> usize {
-        self.names_listed.div_ceil(2).clamp(1, NAMES_PER_LULL_MIN)
+    fn wants_lull(&self) -> bool {
+        let has_begun = self.progress.lookups > 0 || self.progress.walks > 1;
+        has_begun && !self.is_using && !self.is_asking && self.names_left() >= NAMES_PER_LULL_MIN
     }
 
     fn has_found(&self, ino: Ino) -> bool {
@@ -251,7 +242,7 @@ impl Browsing {
             let Some(Glance { came, last_use, progress, true_until, .. }) = visit.glance.take() else {
                 return;
             };
-            if progress.names() < visit.names_per_lull_min() {
+            if progress.names() < NAMES_PER_LULL_MIN {
                 return visit.setbacks += if now < true_until { SETBACKS_PER_MISFIT } else { 1 };
             }
             let latest = (last_use - came) / progress.names() as u32;
@@ -284,7 +275,7 @@ impl Metadata {
             None => {
                 self.review_visit(dir).await?;
                 let plan = self.browsing.with(dir, |visit| {
-                    match visit.wants_lull(false) && !visit.found.iter().any(|(found, _)| found == name) {
+                    match visit.wants_lull() && !visit.found.iter().any(|(found, _)| found == name) {
                         true => self.browsing.plan_lull(visit, Some(name)),
                         false => (Some(name.clone()), 1, Duration::ZERO),
                     }
@@ -306,9 +297,8 @@ impl Metadata {
     /// For a directory whose exact attributes no glance has. `None` if they are to be asked for as usual.
     pub(super) async fn times_by_glance(&self, dir: Ino) -> Option<Attr> {
         self.review_visit(dir).await?;
-        let plan = self
-            .browsing
-            .with(dir, |it| it.wants_lull(true).then(|| self.browsing.plan_lull(it, None)))??;
+        let plan =
+            self.browsing.with(dir, |it| it.wants_lull().then(|| self.browsing.plan_lull(it, None)))??;
         self.glance(dir, plan, |glance| Some(glance.inodes.get(&dir)?.attr)).await
     }
 
