@@ -13,7 +13,7 @@ use std::time::Duration;
 
 use larkfs_base::{Ino, Instant, NodeId};
 use larkfs_host::{Host, Signal};
-use larkfs_meta::{Entry, Fact, Kind, LULL_MAX, Name, Token};
+use larkfs_meta::{Attr, Entry, Fact, Kind, LULL_MAX, Name, Token};
 
 use crate::Manager;
 
@@ -23,6 +23,8 @@ const QUIETING_TIME_MAX: Duration = Duration::from_millis(200);
 const TURN_FACTOR: u32 = 2;
 /// A change that concerns several directories could meet one lull after another. After this long, none begins before it.
 const HOLD_MAX: Duration = Duration::from_millis(500);
+/// For so long, a new manager takes a directory for hot if it has changed that lately.
+const YOUNG_TERM_TIME: Duration = Duration::from_secs(5);
 const SWEEP_PERIOD: Duration = Duration::from_secs(1);
 /// For one shard. Further glances come with no lull.
 const FILES_MAX: usize = 1 << 17;
@@ -33,6 +35,7 @@ const SAMPLE_FILES_MIN: usize = 24;
 
 #[derive(Default)]
 pub(crate) struct Lulls {
+    term_began: Instant,
     directories: RefCell<BTreeMap<Ino, Lull>>,
     /// Until when each must not change, and the directory whose lull that is.
     files: RefCell<BTreeMap<Ino, (Instant, Ino)>>,
@@ -95,6 +98,10 @@ impl Drop for Quieting<'_> {
 }
 
 impl Lulls {
+    pub fn new(term_began: Instant) -> Lulls {
+        Lulls { term_began, ..Lulls::default() }
+    }
+
     fn with<T>(&self, dir: Ino, look: impl FnOnce(&mut Lull) -> T) -> T {
         look(self.directories.borrow_mut().entry(dir).or_default())
     }
@@ -163,9 +170,15 @@ impl Manager {
         let is_file =
             |(_, entry): &&(Name, Entry)| entry.kind != Kind::Directory && entry.ino.shard() == self.shard;
         let has_files = |sample: Vec<_>| sample.iter().filter(is_file).count() >= SAMPLE_FILES_MIN;
-        node != self.view.me()
-            && self.tokens.borrow().busy_directories.is_hot_for(dir, node, self.host().now())
-            && self.applied(|state| state.entries(dir, None, SAMPLE_NAMES)).await.is_ok_and(has_files)
+        if node == self.view.me() {
+            return false;
+        }
+        // A busy shard often changes managers, and the new one may not have been able to change anything yet.
+        let is_fresh = |attr: Attr| self.host().wall_clock().since(attr.mtime) < YOUNG_TERM_TIME;
+        let is_hot = self.tokens.borrow().busy_directories.is_hot_for(dir, node, self.host().now())
+            || self.host().now() < self.lulls.term_began + YOUNG_TERM_TIME
+                && self.applied(|state| state.attr(dir)).await.is_ok_and(is_fresh);
+        is_hot && self.applied(|state| state.entries(dir, None, SAMPLE_NAMES)).await.is_ok_and(has_files)
     }
 
     /// Before a glance is read. A successor need not wait for this node (see `residents`), so that gets no lull.

@@ -229,3 +229,34 @@ fn a_frame_asks_twice() {
     let (asks, frames) = (asks() - asks_before, farm.frames.get() - frames_before);
     assert!(asks < frames * 9 / 4, "{asks} questions for {frames} frames");
 }
+
+#[test]
+fn a_new_manager_gives_a_browser_no_tokens_before_it_has_seen_a_change() {
+    let farm = Farm::new(100);
+    farm.is_idle.set(true);
+    farm.world.run_for(Duration::from_millis(200));
+    farm.world.isolate(&farm.stations[0].computer);
+    farm.world.run_for(Duration::from_secs(1));
+    // One of them may be the new manager.
+    let is_browsing = |station: &Workstation| {
+        station.run(async |it| browse(it, "frames").await);
+        station.node.fs().is_browsing(station.run(async |it| it.stat("frames").await.unwrap().ino))
+    };
+    assert!(farm.stations[3..].iter().any(is_browsing));
+}
+
+/// Otherwise late glances fill their manager's link, and so make each other later.
+#[test]
+fn a_glance_that_comes_late_brings_only_the_names_that_there_is_time_for() {
+    const NAMES: u64 = 1000;
+    let farm = Farm::new(NAMES as usize);
+    farm.stations[4].computer.set_link_delay(Duration::from_millis(70));
+    farm.stations[4].run(async |it| {
+        for name in it.list("frames").await.unwrap() {
+            stat_all(&it, "frames", vec![name]).await;
+            it.sleep(Duration::from_millis(1)).await;
+        }
+    });
+    let glanced = farm.count(4, "client_names_glanced");
+    assert!((NAMES..2 * NAMES).contains(&glanced), "{glanced} names");
+}

@@ -30,6 +30,8 @@ const SETBACKS_MAX: u32 = 6;
 const SETBACKS_PER_MISFIT: u32 = 3;
 /// It keeps to them for this long.
 const TOKENS_TIME: Duration = Duration::from_secs(5);
+/// About one page.
+const NAMES_PLANNED_MAX: usize = 1024;
 const PAGES_WITH_TOKENS_MAX: usize = 32;
 /// The kernel asks for a file's attributes just after its name, and several threads may be at that.
 const LATEST_FOUND_MAX: usize = 16;
@@ -254,11 +256,16 @@ impl Browsing {
     /// For the rest of the listing, from the name that is `wanted` or else the last that was found.
     fn plan_lull(&self, visit: &Visit, wanted: Option<&Name>) -> Plan {
         let per_name = self.time_per_name.get().unwrap_or(FIRST_TIME_PER_NAME).max(TIME_PER_NAME_MIN);
-        let names = (visit.names_left() as u128).min(LULL_MAX.as_nanos() / per_name.as_nanos()) as u32;
-        let lull = (self.transit_time.get() + per_name * names) * 3 / 2;
+        // A page that is larger than its lull can use only takes longer to come, and so leaves less of the lull.
+        let usable =
+            LULL_MAX.saturating_sub(self.transit_time.get()) / (1 << visit.setbacks.min(SETBACKS_MAX));
+        let names = ((usable.as_nanos() / per_name.as_nanos()) as usize).max(2 * NAMES_PER_LULL_MIN);
+        let lull =
+            (self.transit_time.get() + per_name * visit.names_left().min(NAMES_PLANNED_MAX) as u32) * 3 / 2;
+        let names = names.min(visit.names_left()) as u32;
         let found = || visit.found.iter().map(|(name, _)| name).chain(wanted);
         match found().next_back().filter(|_| visit.pages > 1 || found().is_sorted()) {
-            Some(from) => (Some(from.clone()), 2 * names + NAMES_PER_LULL_MIN as u32, lull),
+            Some(from) => (Some(from.clone()), names * 5 / 4 + NAMES_PER_LULL_MIN as u32, lull),
             None => (None, u32::MAX, lull),
         }
     }
@@ -327,6 +334,7 @@ impl Metadata {
             return None;
         };
         let came = host.now();
+        host.meters().add("client_names_glanced", entries.len() as u64);
         let transit_time = (came - asked).saturating_sub(waited).min(LULL_MAX);
         browsing.transit_time.update(|earlier| transit_time.max((earlier * 3 + transit_time) / 4));
         let lasts = if granted.is_zero() { granted } else { waited + granted };
