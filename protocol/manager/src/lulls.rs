@@ -17,15 +17,12 @@ use larkfs_meta::{Attr, Entry, Fact, Kind, LULL_MAX, Name, Token};
 
 use crate::Manager;
 
-/// A lull begins once the changes that are in the log have been applied. Later ones, which would be behind those anyway,
-/// wait no longer than this for that.
-const QUIETING_TIME_MAX: Duration = Duration::from_millis(600);
-/// An intent holds nobody else up, and can stand for seconds.
-const QUIETING_TIME_MAX_BESIDE_INTENT: Duration = Duration::from_millis(200);
-/// The writers' turn is so many times as long as they have waited since the directory became quiet.
+/// A lull begins once the changes that are in the log have been applied. Later ones wait no longer than this for that.
+const QUIETING_TIME_MAX: Duration = Duration::from_millis(200);
+/// The writers' turn is so many times as long as they have waited.
 const TURN_FACTOR: u32 = 2;
 /// A change that concerns several directories could meet one lull after another. After this long, none begins before it.
-const HOLD_MAX: Duration = Duration::from_secs(1);
+const HOLD_MAX: Duration = Duration::from_millis(500);
 /// For so long, a new manager takes a directory for hot if it has changed that lately.
 const YOUNG_TERM_TIME: Duration = Duration::from_secs(5);
 const SWEEP_PERIOD: Duration = Duration::from_secs(1);
@@ -51,12 +48,10 @@ pub(crate) struct Lulls {
 struct Lull {
     /// A browser may rely on it until then.
     ends: Instant,
-    /// How many glances wait for the directory to become quiet, and when they give up.
+    /// How many glances wait for the directory to become quiet, and when the last gives up.
     quieting: (usize, Instant),
     /// When it first held a change up.
     felt_since: Option<Instant>,
-    /// Whether the directory has become quiet since the writers' last turn.
-    has_begun: bool,
 }
 
 impl Lull {
@@ -69,32 +64,18 @@ impl Lull {
         self.felt_since.map_or(end, |since| end + (end - since) * TURN_FACTOR)
     }
 
-    /// The most that a glance can have from now on.
-    fn time_left(&self, now: Instant) -> Duration {
-        let felt_since = self.felt_since.filter(|_| self.has_begun);
-        felt_since.map_or(LULL_MAX, |since| self.ends.max(since + LULL_MAX) - now)
-    }
-
-    /// If a glance cannot have half of the `wanted` time now, says when to ask again.
-    fn admit(&mut self, wanted: Duration, now: Instant) -> Result<(), Instant> {
+    /// How much of the `wanted` time a glance can have now, or else when to ask again.
+    fn admit(&mut self, wanted: Duration, now: Instant) -> Result<Duration, Instant> {
         if now >= self.turn_ends() {
-            (self.felt_since, self.has_begun) = (None, false);
+            self.felt_since = None;
         }
-        match now < self.holds_until() {
-            true if self.time_left(now) < wanted / 2 => Err(self.holds_until()),
-            false if self.felt_since.is_some() => Err(self.turn_ends()),
-            _ => Ok(()),
+        let left = self.felt_since.map_or(LULL_MAX, |since| self.ends.max(since + LULL_MAX) - now);
+        let is_open = self.felt_since.is_none() || now < self.holds_until();
+        match is_open && left >= wanted / 2 {
+            true => Ok(wanted.min(left)),
+            false if now < self.holds_until() => Err(self.holds_until()),
+            false => Err(self.turn_ends()),
         }
-    }
-
-    /// Returns how long it lasts for this glance.
-    fn extend(&mut self, wanted: Duration, now: Instant) -> Duration {
-        let span = wanted.min(self.time_left(now));
-        if !std::mem::replace(&mut self.has_begun, true) {
-            self.felt_since = self.felt_since.map(|_| now);
-        }
-        self.ends = self.ends.max(now + span);
-        span
     }
 }
 
@@ -103,7 +84,7 @@ pub(crate) struct Quieting<'a> {
     lulls: &'a Lulls,
     host: &'a Host,
     dir: Ino,
-    wanted: Duration,
+    span: Duration,
 }
 
 impl Drop for Quieting<'_> {
@@ -157,26 +138,17 @@ impl Lulls {
     }
 
     /// Waits for the browsers' turn. `None` if there can be no lull at present.
-    async fn begin<'a>(
-        &'a self,
-        host: &'a Host,
-        dir: Ino,
-        wanted: Duration,
-        patience: impl Fn() -> Duration,
-    ) -> Option<Quieting<'a>> {
+    async fn begin<'a>(&'a self, host: &'a Host, dir: Ino, wanted: Duration) -> Option<Quieting<'a>> {
         loop {
             let now = host.now();
             self.sweep(now);
             if self.overdue_changes.get() > 0 || self.files.borrow().len() >= FILES_MAX {
                 return None;
             }
-            match self.with(dir, |lull| lull.admit(wanted, now)) {
-                Ok(()) => {
-                    self.with(dir, |Lull { quieting: (count, until), .. }| {
-                        *until = if *count == 0 || *until <= now { now + patience() } else { *until };
-                        *count += 1;
-                    });
-                    return Some(Quieting { lulls: self, host, dir, wanted });
+            match self.with(dir, |lull| lull.admit(wanted.min(LULL_MAX), now)) {
+                Ok(span) => {
+                    self.with(dir, |lull| lull.quieting = (lull.quieting.0 + 1, now + QUIETING_TIME_MAX));
+                    return Some(Quieting { lulls: self, host, dir, span });
                 }
                 Err(then) => host.sleep_until(then).await,
             }
@@ -209,44 +181,25 @@ impl Manager {
         is_hot && self.applied(|state| state.entries(dir, None, SAMPLE_NAMES)).await.is_ok_and(has_files)
     }
 
-    /// Before a glance is read. Also returns how many of its names are worth sending, since a busy manager's link may have
-    /// little to spare.
-    pub(crate) async fn quieten(
-        &self,
-        dir: Ino,
-        node: NodeId,
-        names_max: u32,
-        wanted: Duration,
-    ) -> (Option<Quieting<'_>>, usize) {
-        let (listing, wanted) = (Token::Listing(dir), wanted.min(LULL_MAX));
-        let patience = || match self.is_changed_by_intent(&listing) {
-            true => QUIETING_TIME_MAX_BESIDE_INTENT,
-            false => QUIETING_TIME_MAX,
-        };
-        // A successor need not wait for this node (see `residents`), so that gets no lull.
+    /// Before a glance is read. A successor need not wait for this node (see `residents`), so that gets no lull.
+    pub(crate) async fn quieten(&self, dir: Ino, node: NodeId, wanted: Duration) -> Option<Quieting<'_>> {
         let quieting = match wanted.is_zero() || node == self.view.me() {
             true => None,
-            false => self.lulls.begin(self.host(), dir, wanted, patience).await,
+            false => self.lulls.begin(self.host(), dir, wanted).await,
         };
-        self.await_certainty(listing.clone()).await;
-        match quieting.filter(|_| !self.is_in_doubt(&listing)) {
-            None => (None, 1),
-            quieting => {
-                let left = self.lulls.with(dir, |lull| lull.time_left(self.host().now())).min(wanted);
-                (quieting, (f64::from(names_max) * left.div_duration_f64(wanted)) as usize)
-            }
-        }
+        self.await_certainty(Token::Listing(dir)).await;
+        quieting
     }
 
     /// Keeps the facts of a glance true, and returns for how long. No `await` may come between reading them and this.
     pub(crate) fn begin_lull(&self, quieting: Quieting<'_>, node: NodeId, facts: &[Fact]) -> Duration {
-        let (dir, wanted, now) = (quieting.dir, quieting.wanted, self.host().now());
+        let Quieting { dir, span, .. } = quieting;
         if [Token::Listing(dir), Token::Inode(dir)].iter().any(|token| self.is_in_doubt(token)) {
             return Duration::ZERO;
         }
         self.host().meters().add("manager_lulls", 1);
-        let span = self.lulls.with(dir, |lull| lull.extend(wanted, now));
-        let (ends, last_look) = (now + span, self.host().wall_clock().later_by(span));
+        let (ends, last_look) = (self.host().now() + span, self.host().wall_clock().later_by(span));
+        self.lulls.with(dir, |lull| lull.ends = lull.ends.max(ends));
         let mut files = self.lulls.files.borrow_mut();
         for fact in facts {
             if let Fact::Inode(view) = fact
@@ -268,15 +221,14 @@ mod tests {
 
     #[test]
     fn browsers_share_a_lull_and_then_leave_the_writers_their_turn() {
-        let (start, wanted) = (Instant(1) + QUIETING_TIME_MAX, LULL_MAX / 2);
-        let mut lull = Lull { felt_since: Some(Instant(1)), ..Lull::default() };
-        assert_eq!(lull.extend(wanted, start), wanted);
-        let mut join = |now| lull.admit(wanted, now).map(|()| lull.extend(wanted, now));
-        assert_eq!(join(start + wanted * 3 / 4), Ok(wanted));
-        assert_eq!(join(start + LULL_MAX * 3 / 4), Ok(wanted / 2));
-        assert_eq!(join(start + LULL_MAX * 9 / 10), Err(start + LULL_MAX));
-        let turn_ends = start + LULL_MAX * (1 + TURN_FACTOR);
-        assert_eq!(join(start + LULL_MAX), Err(turn_ends));
-        assert_eq!(join(turn_ends), Ok(wanted));
+        let (start, wanted) = (Instant(1), LULL_MAX / 2);
+        let mut lull = Lull { ends: start + wanted, felt_since: Some(start), ..Lull::default() };
+        assert_eq!(lull.admit(wanted, start + wanted / 2), Ok(wanted));
+        lull.ends = start + LULL_MAX;
+        assert_eq!(lull.admit(wanted, start + LULL_MAX * 3 / 4), Ok(wanted / 2));
+        assert_eq!(lull.admit(wanted, start + LULL_MAX * 9 / 10), Err(lull.ends));
+        let turn_ends = lull.ends + LULL_MAX * TURN_FACTOR;
+        assert_eq!(lull.admit(wanted, lull.ends), Err(turn_ends));
+        assert_eq!(lull.admit(wanted, turn_ends), Ok(wanted));
     }
 }
