@@ -9,7 +9,7 @@ Found by an independent run of 600 nodes with uneven traffic, at 40c8c4e3.
 2. Those questions counted as bursts, which earned the browser the directory's Times and Listing. Every change then had to recall them, so one slow browser stopped every writer.
 3. Each `unlink` recalled its file from every browser that had seen it.
 
-**Fix.** A browser of such a directory holds no tokens. It goes by a glance, during which the manager holds changes back for a time that ends by the clock. [lulls.md](../lulls.md) has the design, the figures, the costs and what is left. It needs level 9.
+**Fix.** A browser of such a directory holds no tokens. It goes by a glance, during which the manager holds changes back for a time that ends by the clock. [lulls.md](../lulls.md) has the design, the figures, the costs and what is left. It needs level 9. Where the manager's link is thin, listings still take seconds, which is open as N930.
 
 **Tests.** `browsers.rs` in the model of Linux counts a listing's questions and a frame's recalls, with 100 and 1,000 names. `browsers_of_a_busy_directory_see_nothing_old` checks each answer amid changes and cuts.
 On real nodes, the two cases of `frames_are_listed.py`.
