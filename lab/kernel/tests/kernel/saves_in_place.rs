@@ -11,7 +11,7 @@ use larkfs_vfs::{AccessMode, OpenFlags, RenameMode};
 use larkfs_world::{Computer, Weather, World};
 
 use crate::cluster::{STORES, Workstation, cluster_of, flags};
-use crate::steps::{CALL_TIME_MAX, PAGE, start_as};
+use crate::steps::{CALL_TIME_MAX, PAGE, start, start_as};
 
 const CROWDS: [usize; 2] = [4, 40];
 const SCENE_BYTES: usize = MIB;
@@ -43,6 +43,7 @@ enum Reading {
 /// What the readers have met.
 #[derive(Default)]
 struct Record {
+    gap: Duration,
     /// The version whose writer has its token, or has saved.
     begun: Cell<u8>,
     saved: Cell<u8>,
@@ -67,6 +68,8 @@ struct Studio {
     world: World,
     stations: Vec<Workstation>,
     scenes: Cell<usize>,
+    /// Between a saver's calls.
+    gap: Duration,
 }
 
 impl Studio {
@@ -76,7 +79,7 @@ impl Studio {
         let (world, stations) = cluster_of(STORES + readers, kernel, Computer::host);
         let latency = Duration::from_millis(1);
         world.set_weather(Weather { latency, jitter: latency, ..Weather::default() });
-        Studio { world, stations, scenes: Cell::new(0) }
+        Studio { world, stations, scenes: Cell::new(0), gap: CALL_GAP }
     }
 
     fn saver(&self) -> &Workstation {
@@ -99,7 +102,8 @@ impl Studio {
     }
 
     fn costs(&self, way: Way, reading: Reading) -> Costs {
-        let (path, record) = (self.new_scene(SCENE_BYTES), Rc::new(Record::default()));
+        let (path, record) =
+            (self.new_scene(SCENE_BYTES), Rc::new(Record { gap: self.gap, ..Record::default() }));
         record.begun.set(1);
         record.saved.set(1);
         let readers = Vec::from_iter(self.readers().iter().map(|station| {
@@ -129,7 +133,7 @@ impl Studio {
             longest_wait: record.waits.borrow().iter().copied().max().expect("they have read"),
             partial_reads: record.partial_reads.get(),
         };
-        eprintln!("{} readers, {reading:?}, {way:?}: {costs:.1?}", readers.len());
+        eprintln!("{} readers, {reading:?}, {way:?}: {costs:.2?}", readers.len());
         costs
     }
 
@@ -179,7 +183,7 @@ async fn save(program: &Program, host: &Host, path: &str, way: Way, version: u8,
         let filling = if way == Way::Patched && call == 0 { 0 } else { version };
         file.write((call * CALL_BYTES) as u64, vec![filling; CALL_BYTES]).await.unwrap();
         record.begun.set(version);
-        host.sleep(CALL_GAP).await;
+        host.sleep(record.gap).await;
     }
     if way == Way::Patched {
         file.write(0, vec![version; CALL_BYTES]).await.unwrap();
@@ -256,22 +260,89 @@ fn mappers_do_not_slice_a_save() {
 fn no_reader_passes_a_writer_that_waits_for_a_slow_crowd() {
     let studio = Studio::new(8);
     let (quick, slow) = studio.readers().split_first().unwrap();
-    for (truncate, delay_millis) in [(false, 40), (true, 12)] {
+    for truncate in [false, true] {
         let path = studio.new_scene(SCENE_BYTES);
         let _viewers = Vec::from_iter((1..).zip(slow).map(|(index, station)| {
-            station.computer.set_connection_delay(Duration::from_millis(delay_millis) * index);
+            station.computer.set_connection_delay(Duration::from_millis(12) * index);
             station.open(path)
         }));
+        slow.iter().for_each(|it| it.computer.pause());
         let saved = start_as(studio.saver(), 0, async move |it| {
             let file = it.open(path, OpenFlags { truncate, ..flags(AccessMode::WriteOnly) }).await.unwrap();
             file.write(0, vec![2; SCENE_BYTES]).await.and(file.close().await).unwrap()
         });
         studio.world.run_for(Duration::from_millis(30));
-        let read = quick.run(async move |it| {
+        let read = start_as(quick, 0, async move |it| {
             it.open(path, OpenFlags::default()).await.unwrap().read(0, SCENE_BYTES).await.unwrap()
         });
-        assert!(read == vec![2; SCENE_BYTES], "a reader has passed the writer, with truncate: {truncate}");
-        assert!(studio.world.run_until(CALL_TIME_MAX, || saved.0.borrow().is_some()));
+        for station in slow {
+            studio.world.run_for(Duration::from_millis(80));
+            station.computer.resume();
+        }
+        assert!(
+            studio.world.run_until(CALL_TIME_MAX, || saved.0.borrow().is_some() && read.0.borrow().is_some())
+        );
+        assert!(read.0.take() == Some(vec![2; SCENE_BYTES]), "it has passed, with truncate: {truncate}");
+    }
+}
+
+#[test]
+fn a_save_that_outlasts_a_turn_is_cut_once_for_each() {
+    for readers in CROWDS {
+        let studio = Studio { gap: Duration::from_millis(53), ..Studio::new(readers) };
+        let by_rename = studio.costs(Way::Renamed, Reading::Whole).time;
+        for way in [Way::Over(AccessMode::WriteOnly), Way::Emptied(AccessMode::WriteOnly)] {
+            let costs = studio.costs(way, Reading::Whole);
+            assert!(costs.tokens <= 2.0 && costs.time < by_rename * 5 / 4, "{way:?}: {costs:?}");
+        }
+    }
+}
+
+#[test]
+fn a_writer_does_not_wait_for_a_slow_fill() {
+    let studio = Studio::new(1);
+    let (path, reader) = (studio.new_scene(SCENE_BYTES), &studio.readers()[0]);
+    let file = reader.open(path);
+    studio.world.run_for(Duration::from_millis(100));
+    reader.computer.set_link_rate(Some(20_000_000));
+    let read = start(reader, async move { file.read(0, SCENE_BYTES).await.unwrap() });
+    studio.world.run_for(Duration::from_millis(10));
+    let began = studio.world.now();
+    studio.saver().overwrite(path, [2]);
+    assert!(studio.world.now() - began < Duration::from_millis(100));
+    assert!(studio.world.run_until(CALL_TIME_MAX, || read.0.borrow().is_some()));
+}
+
+/// P17.
+#[test]
+fn a_death_at_the_end_of_a_turn_keeps_no_reader_for_five_seconds() {
+    for doomed in 0..STORES {
+        let studio = Studio::new(1);
+        let path = studio.new_scene(8 * MIB);
+        studio.keep_writing(studio.saver(), path, CALL_BYTES, CALL_GAP);
+        studio.world.run_for(Duration::from_millis(100));
+        let read = start_as(&studio.readers()[0], 0, async move |it| {
+            it.open(path, OpenFlags::default()).await.unwrap().read(0, PAGE).await.unwrap()
+        });
+        let turn = Duration::from_millis(2200);
+        assert!(!studio.world.run_until(turn, || read.0.borrow().is_some()), "the writer has had no turn");
+        studio.stations[doomed].computer.lose_power();
+        let has_ended = studio.world.run_until(Duration::from_secs(5) - turn, || read.0.borrow().is_some());
+        assert!(has_ended, "the reader waits after the death of machine {doomed}");
+        assert!(read.0.take() == Some(vec![2; PAGE]));
+    }
+}
+
+#[test]
+#[ignore = "a measurement of some minutes"]
+fn saves_of_several_lengths_beside_a_farm() {
+    let mut studio = Studio::new(std::env::var("CROWD").map_or(200, |it| it.parse().unwrap()));
+    for gap_millis in [0, 20, 53] {
+        studio.gap = Duration::from_millis(gap_millis);
+        studio.costs(Way::Renamed, Reading::Whole);
+        studio.costs(Way::Over(AccessMode::WriteOnly), Reading::Whole);
+        studio.costs(Way::Emptied(AccessMode::WriteOnly), Reading::Whole);
+        studio.costs(Way::Over(AccessMode::WriteOnly), Reading::Mapped);
     }
 }
 

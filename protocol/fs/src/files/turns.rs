@@ -9,6 +9,7 @@ use std::cell::Cell;
 use std::time::Duration;
 
 use larkfs_base::{Instant, lease_times};
+use larkfs_meta::Term;
 
 use super::edit::Edit;
 use crate::Place;
@@ -16,6 +17,8 @@ use crate::Place;
 /// A program stays at work while it moves 1 MB or makes 1,000 calls a second. A log that trickles does not.
 const CREDIT_PER_BYTE: Duration = Duration::from_micros(1);
 const CREDIT_PER_CALL_MIN: Duration = Duration::from_millis(1);
+/// A save that will soon end may be so many times slower.
+const SLOWNESS_OF_SAVE_MAX: u32 = 8;
 /// Shorter writes that replace nothing are taken for the lines of a log, however fast they come.
 const LINE_BYTES_MAX: u64 = 512;
 /// The more a token has cost, the longer a rest it is worth sitting out to keep it.
@@ -25,6 +28,8 @@ const REST_MAX: Duration = Duration::from_millis(500);
 const TURN_MAX: Duration = Duration::from_secs(1);
 /// For a save that will soon end. Readers wait for a lease too if its writer dies, and no call may wait for five seconds.
 const LONG_TURN_MAX: Duration = Duration::from_millis(4750).saturating_sub(lease_times::ENDED_AFTER_DEATH);
+/// Readers that have sat out a turn and then a manager's death may still be waiting for so long after its beginning.
+const FAILOVER_AFTER_TURN_MAX: Duration = Duration::from_secs(6);
 /// A save may be endless once it has taken so long, or has written so many times the size of what it replaces.
 const SAVE_TIME_MAX: Duration = Duration::from_secs(10);
 const SAVE_GROWTH_MAX: u64 = 2;
@@ -40,6 +45,8 @@ pub(crate) struct Turns {
     saves_ended: Cell<u64>,
     /// The file's size before it was emptied, until the next write. A shell closes a descriptor in between.
     emptied_bytes: Cell<u64>,
+    /// When the last turn began, and under which manager.
+    last_turn: Cell<Option<(Instant, Term)>>,
     share: Cell<Share>,
 }
 
@@ -82,10 +89,11 @@ impl Turns {
             let bytes = replaced.max(self.emptied_bytes.take());
             self.credit(credit_for(bytes), now, |save| save.replaced_bytes = bytes);
         }
-        let bytes = edit.bytes() as u64;
-        let is_line =
-            bytes < LINE_BYTES_MAX && replaced == 0 && !self.save.get().is_some_and(|it| it.is_replacing());
-        let credit = if is_line { Duration::ZERO } else { credit_for(bytes).max(CREDIT_PER_CALL_MIN) };
+        let (bytes, save) = (edit.bytes() as u64, self.save.get());
+        let is_line = bytes < LINE_BYTES_MAX && replaced == 0 && !save.is_some_and(|it| it.is_replacing());
+        let slowness = if save.is_some_and(|it| it.will_end(now)) { SLOWNESS_OF_SAVE_MAX } else { 1 };
+        let credit =
+            if is_line { Duration::ZERO } else { (credit_for(bytes) * slowness).max(CREDIT_PER_CALL_MIN) };
         self.credit(credit, now, |save| save.written_bytes += bytes);
     }
 
@@ -119,8 +127,13 @@ impl Turns {
         self.save.get().is_some_and(|save| save.rests_at > now)
     }
 
-    pub fn begin_turn(&self, now: Instant) -> Turn<'_> {
-        Turn { turns: self, saves_ended: self.saves_ended.get(), began: now }
+    /// `None` if a new manager may be asking for the readers of an earlier turn.
+    pub fn begin_turn(&self, term: Term, now: Instant) -> Option<Turn<'_>> {
+        if self.last_turn.get().is_some_and(|(at, its)| its != term && now - at < FAILOVER_AFTER_TURN_MAX) {
+            return None;
+        }
+        self.last_turn.update(|last| self.is_saving(now).then_some((now, term)).or(last));
+        Some(Turn { turns: self, saves_ended: self.saves_ended.get(), began: now })
     }
 
     /// The Map token has come.
@@ -152,6 +165,10 @@ impl Save {
     fn is_replacing(&self) -> bool {
         self.written_bytes < self.replaced_bytes.saturating_mul(SAVE_GROWTH_MAX)
     }
+
+    fn will_end(&self, now: Instant) -> bool {
+        self.is_replacing() && now - self.began < SAVE_TIME_MAX
+    }
 }
 
 impl Turn<'_> {
@@ -159,8 +176,7 @@ impl Turn<'_> {
     pub fn end(&self) -> Instant {
         let save = self.turns.save.get().filter(|_| self.turns.saves_ended.get() == self.saves_ended);
         let Some(save) = save else { return self.began };
-        let will_end = save.is_replacing() && self.began - save.began < SAVE_TIME_MAX;
-        save.rests_at.min(self.began + if will_end { LONG_TURN_MAX } else { TURN_MAX })
+        save.rests_at.min(self.began + if save.will_end(self.began) { LONG_TURN_MAX } else { TURN_MAX })
     }
 }
 
