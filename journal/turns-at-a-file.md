@@ -12,6 +12,7 @@
 | A long turn | 2.25 s, in the first 10 s of a save that has written less than twice what it replaces. | Such a save will end, and half of it is of no use to a render. With a dead writer's lease that is still under the 5 s of P17. |
 | Rest | Each write earns 1 ms for a KB, or 8 ms in such a save, up to 0.5 s ahead. So do the bytes that it replaces, and twice the wait for its token. | A starved thread rests too, and it may do so before its first write. A cut after a longer rest costs less than the rest did. |
 | No credit | Appends, synchronous writes, and writes of under 512 bytes that replace nothing. | Logs and databases are whole at each call. |
+| Rivals | A writer has no turn for 2 s after another writer has recalled it. | That one may read before each write, and would make one change for each turn. |
 | The share | Readers then keep the file for a quarter of their wait, up to 250 ms, while they keep filling pages. | Otherwise each would get one fill for a turn. |
 | Together | The reader that has recalled the writer lets all waiting readers pass (`manager/handover.rs`). | With writers between them in line, each sat out a turn of its own. |
 | First fills | A recall goes round a reader's fill after 5 ms, unless that has waited for a writer (`vfs/fills.rs`). | Among 400 readers one fill is always slow. |
@@ -50,7 +51,7 @@ Beside 12 readers, `cp`, a header that is patched last, and stores with `msync` 
 |---|---|
 | The turn | The "before" column, which has no other part either. Three tests of `saves_in_place` fail. |
 | The share | Reading 4 MiB beside an endless writer takes more than one turn. |
-| Serving together | A reader beside five writers waits for over 2 s. |
+| Serving together | A reader beside five writers waited for over 2 s. That was before the rule for rivals, which covers much the same. |
 | Going round first fills | A save beside one reader with a slow link takes 263 ms, against 37. |
 | Counting progress | A reader passes a writer whose seven holders answer 80 ms apart. |
 | The emptying's patience | A reader finds the file empty if an opener is 84 ms away. |

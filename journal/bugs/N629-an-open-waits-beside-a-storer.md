@@ -19,4 +19,4 @@ No cure has been built.
 | Begin the write-backs without waiting, until `cachestat` counts no more of them than the node has in hand. | It never follows the program. It needs proof that such a call leaves no dirty page out. |
 | Skip the further rounds, and let an open's question wait. | Both are small, and would leave one pass through the file. The second changes how every `open` notices a silent manager. |
 
-**Test.** `programs/open_beside_a_storer.py` shows the first cause, and did in six runs of six.
+**Test.** `programs/open_beside_a_storer.py` shows the first cause, and did in six runs of six. On a host with a load of 300 it showed in none of five, two of them before writers had turns, although the `open` took 0.8 to 4.6 s.

@@ -8,4 +8,7 @@ Found by an independent reading of the design, at 40c8c4e3. **It is open.**
 
 **Proposed cure.** Leave out children that have run `exec`, and let the time end when no holder is left. That is only reasoned.
 
+A later reading found no safe way to do the first. A process's `stat` says whether it has run `exec`, but reading that holds its memory, as `maps` does ([sweep-times.md](../sweep-times.md)). And such a child can still map a descriptor that it has inherited.
+The manager could spare the saves of files that the dead machine never had, by watching a file from when it is first called slow (`manager/absentees.rs`). That would end with its term, and leave the wait for a machine that had the file. Neither was built.
+
 **Test.** The case `children_hold_up_a_later_save.py`.

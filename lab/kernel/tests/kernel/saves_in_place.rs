@@ -387,6 +387,26 @@ fn a_reader_gets_on_beside_an_endless_writer() {
 }
 
 #[test]
+fn a_writer_that_reads_first_gets_on_beside_an_endless_one() {
+    let studio = Studio::new(1);
+    let path = studio.new_scene(PAGE);
+    studio.keep_writing(studio.saver(), path, 64 * KIB, Duration::from_millis(10));
+    studio.world.run_for(Duration::from_millis(100));
+    let (began, host) = (studio.world.now(), studio.readers()[0].computer.host());
+    studio.readers()[0].run(async move |it| {
+        let file = it.open(path, flags(AccessMode::ReadWrite)).await.unwrap();
+        for _ in 0..20 {
+            let count = file.read(0, 1).await.unwrap()[0];
+            file.write(0, vec![count + 1]).await.and(file.fsync().await).unwrap();
+            host.sleep(Duration::from_millis(30)).await;
+        }
+        assert_eq!(file.read(0, 1).await.unwrap(), [22]);
+    });
+    let took = studio.world.now() - began;
+    assert!(took < Duration::from_secs(5), "{took:?}");
+}
+
+#[test]
 fn readers_in_line_between_writers_sit_out_one_turn() {
     let studio = Studio::new(8);
     let path = studio.new_scene(0);

@@ -30,6 +30,8 @@ const TURN_MAX: Duration = Duration::from_secs(1);
 const LONG_TURN_MAX: Duration = Duration::from_millis(4750).saturating_sub(lease_times::ENDED_AFTER_DEATH);
 /// Readers that have sat out a turn and then a manager's death may still be waiting for so long after its beginning.
 const FAILOVER_AFTER_TURN_MAX: Duration = Duration::from_secs(6);
+/// A reader may be a writer that reads first, and would get one change in for each turn. So after another writer there are none.
+const RIVALRY_TIME: Duration = Duration::from_secs(2);
 /// A save may be endless once it has taken so long, or has written so many times the size of what it replaces.
 const SAVE_TIME_MAX: Duration = Duration::from_secs(10);
 const SAVE_GROWTH_MAX: u64 = 2;
@@ -47,6 +49,7 @@ pub(crate) struct Turns {
     emptied_bytes: Cell<u64>,
     /// When the last turn began, and under which manager.
     last_turn: Cell<Option<(Instant, Term)>>,
+    rivalry_ends_at: Cell<Instant>,
     share: Cell<Share>,
 }
 
@@ -127,9 +130,16 @@ impl Turns {
         self.save.get().is_some_and(|save| save.rests_at > now)
     }
 
-    /// `None` if a new manager may be asking for the readers of an earlier turn.
+    /// Another writer wants this node's token.
+    pub fn note_rival(&self, now: Instant) {
+        self.rivalry_ends_at.set(now + RIVALRY_TIME);
+    }
+
+    /// `None` beside a rival, or if a new manager may be asking for the readers of an earlier turn.
     pub fn begin_turn(&self, term: Term, now: Instant) -> Option<Turn<'_>> {
-        if self.last_turn.get().is_some_and(|(at, its)| its != term && now - at < FAILOVER_AFTER_TURN_MAX) {
+        let is_repeated =
+            self.last_turn.get().is_some_and(|(at, its)| its != term && now - at < FAILOVER_AFTER_TURN_MAX);
+        if is_repeated || now < self.rivalry_ends_at.get() {
             return None;
         }
         self.last_turn.update(|last| self.is_saving(now).then_some((now, term)).or(last));
