@@ -126,7 +126,7 @@ impl Turns {
         self.saves_ended.update(|count| count + 1);
     }
 
-    pub fn is_saving(&self, now: Instant) -> bool {
+    fn is_saving(&self, now: Instant) -> bool {
         self.save.get().is_some_and(|save| save.rests_at > now)
     }
 
