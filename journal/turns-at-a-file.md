@@ -17,7 +17,7 @@
 | Together | The reader that has recalled the writer lets all waiting readers pass (`manager/handover.rs`). | With writers between them in line, each sat out a turn of its own. |
 | First fills | A recall goes round a reader's fill after 5 ms, unless that has waited for a writer (`vfs/fills.rs`). | Among 400 readers one fill is always slow. |
 | Progress | Readers pass a waiting writer after 400 ms without any answer, and no longer 400 ms after its recalls began. | A crowd is slow without being stuck. |
-| An emptying | It keeps readers out for up to 1 s while openers learn the size, instead of 30 ms. A lengthening amid a save does not stand in line. | They found the file empty, and were recalled again. |
+| An emptying | It keeps readers out for up to 1 s while openers learn the size, instead of 30 ms. | They found the file empty, and were recalled again. |
 
 ## Figures
 **The model of Linux,** with 100 readers and a round trip of 2 to 4 ms. A scene of 1 MiB is saved in 64 calls, by a thread that twice lacks a core for 300 ms. Each figure is the mean of three saves, from `saves_of_several_lengths_beside_a_farm`.
@@ -84,11 +84,13 @@ Keeping the rule for `open`, and passing only the loads of mappings that exist, 
 
 ## Wrong guesses
 - I took the limit of a turn to bound a reader's wait. But a new manager's recall began a second turn, so a reader waited for over 5 s through a failover. A writer now has no turn under a new manager until 6 s after its last one began.
+- I let a lengthening amid a save stay out of line, taking it to be as safe as a `fallocate`. It is not ([N961, N962](bugs/N950-N961-N962-what-turns-broke.md)).
 - I took 1 MB a second for the slowest save. A test's save of 1 MiB in 4 s was cut 47 times, so a save that will end may now be eight times slower.
 - At first every call earned credit, and an unbuffered log kept its follower waiting for a second. An existing test found that.
 
 ## What is left
 - A save that outlasts 2.25 s is cut once for each turn, and its readers then get half of it. A longer turn would break P17 if its writer died.
 - A reader that is halfway through the file when a save begins gets parts of both versions, as on a local disk.
-- A shell's `>` closes a descriptor after the emptying, which saves. Readers can then find the file empty, and the save takes two tokens. So can one that shortens the file at its end, or whose machine gives up a lock or moves a directory meanwhile.
+- A shell's `>` closes a descriptor after the emptying, which saves. Readers can then find the file empty, and the save takes two tokens. So it is for one that sets the file's size, or whose machine gives up a lock or moves a directory meanwhile.
+- A writer elsewhere that is in line behind readers has its inode's lock meanwhile, so its kernel cannot take the size of a commit. A turn is shorter than the 3 s after which a notice is given up (K52), but a turn and a failover together are not. That is reasoned, and has not been seen.
 - Two machines that write at once still take turns of 5 ms.

@@ -10,7 +10,7 @@ use larkfs_kernel::{File, Program, Settings};
 use larkfs_vfs::{AccessMode, OpenFlags, RenameMode};
 use larkfs_world::{Computer, Weather, World};
 
-use crate::cluster::{STORES, Workstation, cluster_of, flags};
+use crate::cluster::{STORES, Workstation, cluster_of, flags, for_each_seed_with};
 use crate::steps::{CALL_TIME_MAX, PAGE, start, start_as};
 
 const CROWDS: [usize; 2] = [4, 40];
@@ -247,7 +247,45 @@ fn readers_do_not_slice_a_save_over_old_bytes() {
 
 #[test]
 fn readers_wait_for_an_emptied_file_to_be_whole() {
-    check(&[Way::Emptied(AccessMode::WriteOnly), Way::Sized, Way::Patched], Reading::Whole);
+    check(&[Way::Emptied(AccessMode::WriteOnly), Way::Patched], Reading::Whole);
+}
+
+/// The truncation stands in line behind the readers.
+#[test]
+fn a_save_that_sets_its_size_first_takes_one_more_token() {
+    for readers in CROWDS {
+        let costs = Studio::new(readers).costs(Way::Sized, Reading::Whole);
+        assert!(costs.tokens <= 2.0 && costs.commits <= 4.0 && costs.recalls_per_reader <= 5.0, "{costs:?}");
+    }
+}
+
+/// N961, N962. The other kernels cannot take the size while their writers wait for the token.
+#[test]
+fn a_lengthening_amid_a_save_keeps_no_token_from_other_writers() {
+    for_each_seed_with(Duration::from_millis(1), |world, stations, _| {
+        stations[0].save("file", vec![1; 8 * PAGE]);
+        for (index, station) in (1..).zip(&stations[1..3]) {
+            let host = station.computer.host();
+            start_as(station, 0, async move |it| {
+                let file = it.open("file", flags(AccessMode::ReadWrite)).await.unwrap();
+                loop {
+                    file.write(5000 * index, vec![2; 8]).await.and(file.fsync().await).unwrap();
+                    file.read(0, 8).await.unwrap();
+                    host.sleep(host.jitter(Duration::from_millis(5))).await;
+                }
+            });
+        }
+        let (here, mapped) = (&stations[0], stations[1].open("file"));
+        let file = Rc::new(here.run(async |it| it.open("file", flags(AccessMode::ReadWrite)).await.unwrap()));
+        for size in (9..40).map(|pages| pages * PAGE as u64) {
+            let began = world.now();
+            here.on(&file, async move |it| {
+                it.write(0, vec![3; 8]).await.and(it.truncate(size).await).and(it.fsync().await).unwrap()
+            });
+            assert!(world.now() - began < Duration::from_secs(2), "the truncation has stood still");
+            assert!(stations[1].on(&mapped, async move |it| it.load(size - 1, 1).await.is_ok()));
+        }
+    });
 }
 
 #[test]
