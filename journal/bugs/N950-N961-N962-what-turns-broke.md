@@ -23,4 +23,4 @@ My wrong guess was that it is like a `fallocate`. But that is a commit, which gi
 
 **Fix.** Every truncation stands in line, as before. So a save that sets its file's size takes one more token, and readers can find the file half-written at that point.
 
-**Test.** `a_lengthening_amid_a_save_keeps_no_token_from_other_writers`.
+**Tests.** `a_lengthening_amid_a_save_keeps_no_token_from_other_writers` in the model, and `lengthening_keeps_its_token.py` on real nodes.

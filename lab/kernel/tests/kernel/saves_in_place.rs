@@ -259,21 +259,26 @@ fn a_save_that_sets_its_size_first_takes_one_more_token() {
     }
 }
 
-/// N961, N962. The other kernels cannot take the size while their writers wait for the token.
+/// N961, N962. The other kernels cannot take the size while their writers wait for a page, and its fill for the token.
 #[test]
 fn a_lengthening_amid_a_save_keeps_no_token_from_other_writers() {
     for_each_seed_with(Duration::from_millis(1), |world, stations, _| {
         stations[0].save("file", vec![1; 8 * PAGE]);
         for (index, station) in (1..).zip(&stations[1..3]) {
-            let host = station.computer.host();
-            start_as(station, 0, async move |it| {
-                let file = it.open("file", flags(AccessMode::ReadWrite)).await.unwrap();
-                loop {
-                    file.write(5000 * index, vec![2; 8]).await.and(file.fsync().await).unwrap();
-                    file.read(0, 8).await.unwrap();
-                    host.sleep(host.jitter(Duration::from_millis(5))).await;
-                }
-            });
+            for access in [AccessMode::ReadWrite, AccessMode::ReadOnly] {
+                let host = station.computer.host();
+                start_as(station, 0, async move |it| {
+                    let file = it.open("file", flags(access)).await.unwrap();
+                    loop {
+                        if access == AccessMode::ReadWrite {
+                            file.write(5000 * index, vec![2; 8]).await.and(file.fsync().await).unwrap();
+                        } else {
+                            file.read(5000 * index, 8).await.unwrap();
+                        }
+                        host.sleep(host.jitter(Duration::from_millis(5))).await;
+                    }
+                });
+            }
         }
         let (here, mapped) = (&stations[0], stations[1].open("file"));
         let file = Rc::new(here.run(async |it| it.open("file", flags(AccessMode::ReadWrite)).await.unwrap()));
