@@ -49,6 +49,10 @@ The figures below are of 64 real nodes on four cores of a busy host, with disks 
 | The three above | 13.1-14.1 | 6.1-6.4 | 208-244 | 8.4-8.6 | 4.8-4.9 | 344-434 |
 | And attributes in the notice | 8.2 | 8.8-10.8 | 179-374 | 4.7-5.1 | 7.3-9.0 | 254-473 |
 | And a pace that goes by the last round | 5.4-5.9 | 3.1-3.9 | 326-398 | 0.4 | 1.9 | 583-599 |
+| And one look for an append that was overtaken | 4.8 | 2.8 | 413-442 | Not run | | |
+
+In the last row's alternation the row above it made 339 and 515 appends a second, with 5.4 to 5.6 questions, so only its count shows a gain. The code from before all of this made 67 a second there, with 60 questions and 53 notices.
+An append that lands behind others' had asked for the size until it had not changed, and then once more. If a direct append's first look gives its kernel the size, later saves bring their own notices.
 
 ### Attributes in the notice (`fs/session/size_notices.rs`)
 From level 9 a notice brings the file's attributes, and says which of that node's own commits they include. Behind others' appends a size cannot tell that.

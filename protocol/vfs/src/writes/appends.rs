@@ -204,6 +204,10 @@ impl Vfs {
     /// For an append that lands behind another machine's save, and so past the size that its call is about to set. If a cached
     /// piece may follow, the size cannot rise yet, and the next save waits instead. In a lapse the bar holds copies.
     pub(super) async fn reach_own_append(&self, pages: &Rc<FilePages>, may_go_on: bool) {
+        // In a crowd nearly every append comes here, and each look is a question to the manager.
+        if !may_go_on && !pages.writing.strays.has_cached_write() && self.rises_at_first_look(pages).await {
+            return;
+        }
         let raised = pin!(self.raise_in_safe_hands(pages, u64::MAX));
         match may_go_on {
             true => _ = select(raised, pin!(self.until_lapse())).await,
@@ -212,6 +216,12 @@ impl Vfs {
         let (vfs, vnode) = (self.shared(), pages.vnode());
         let reached = self.detach(async move { vfs.settle_unasked(vnode).await });
         pages.writing.append_reached.set(Some(reached.boxed_local().shared()));
+    }
+
+    async fn rises_at_first_look(&self, pages: &FilePages) -> bool {
+        let vnode = pages.vnode();
+        let Ok(attr) = self.client.peek(vnode.ino()).await else { return false };
+        attr.size >= *self.kernel_sizes(vnode).end() && self.settle_size(vnode, &attr).await
     }
 
     pub(super) async fn await_reach_of_appends(&self, pages: &FilePages) {
