@@ -46,6 +46,9 @@ pub(crate) struct Hardware {
     pub(crate) system: RefCell<Option<Rc<System>>>,
     pub(crate) is_disk_steady: Cell<bool>,
     pub(crate) metadata_read_latency: Cell<Duration>,
+    pub(crate) message_time: Cell<Duration>,
+    /// Sent and received since the last turn.
+    pub(crate) messages: Cell<u32>,
     pub(crate) longest_turn: Cell<Duration>,
     pub(crate) link: RefCell<Link>,
     pub(crate) sickness: RefCell<Sickness>,
@@ -112,6 +115,8 @@ impl Computer {
             system: RefCell::default(),
             is_disk_steady: Cell::new(false),
             metadata_read_latency: Cell::new(METADATA_READ_LATENCY),
+            message_time: Cell::default(),
+            messages: Cell::default(),
             longest_turn: Cell::default(),
             link: RefCell::default(),
             sickness: RefCell::default(),
@@ -263,6 +268,12 @@ impl Computer {
     /// What fetching metadata takes on average, whether a job does it or the logic itself. 0.1 ms at first.
     pub fn set_metadata_read_latency(&self, latency: Duration) {
         self.hardware.metadata_read_latency.set(latency);
+    }
+
+    /// Charges this for each message or datagram that it sends or receives, and lets even the shortest turn take its time. It
+    /// can then be offered more than it can carry. Zero at first.
+    pub fn set_message_time(&self, time: Duration) {
+        self.hardware.message_time.set(time);
     }
 
     /// The longest that any of its processes has held the node's lock at a stretch, by the work that it was charged

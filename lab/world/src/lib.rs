@@ -22,6 +22,7 @@ mod clock;
 mod computer;
 mod disk;
 mod file;
+mod inbox;
 mod link;
 mod logs;
 mod mangle;

@@ -12,6 +12,7 @@ use larkfs_host::rpc::Rpc;
 use larkfs_host::{Class, Executor, Job, Lane, Machine, Message, PacketSize, Parcel, TestConnection};
 
 use crate::computer::{Hardware, address_of};
+use crate::inbox::Inbox;
 use crate::logs;
 use crate::world::Core;
 
@@ -23,7 +24,7 @@ pub const TURN_MAX: Duration = Duration::from_millis(50);
 /// A turn that costs less than this takes no simulated time. It is lost in the jitter of the network and the disks.
 const TURN_NOTICED_MIN: Duration = Duration::from_millis(1);
 /// What a paused process's socket holds.
-const DATAGRAMS_WAITING_MAX: usize = 256;
+pub(crate) const DATAGRAMS_WAITING_MAX: usize = 256;
 
 pub(crate) enum Input {
     Message(SocketAddr, Message),
@@ -39,6 +40,7 @@ pub(crate) struct Process {
     pub(crate) boot: u64,
     /// `Some` while it is paused.
     pub(crate) waiting: RefCell<Option<Vec<Input>>>,
+    inbox: RefCell<Inbox>,
     datagrams_dropped: Cell<u64>,
     alarm: Cell<Option<Duration>>,
     /// Of the work that the logic has done, how much has been turned into time.
@@ -53,8 +55,19 @@ impl Process {
         let machine = Rc::new(Simulated { core: core.clone(), hardware: hardware.clone(), boot, disk });
         let executor = Executor::new(machine.clone(), core.random.borrow_mut().u64(..));
         let rpc = Rpc::new(executor.host(), address_of(hardware.index));
-        let (waiting, datagrams_dropped, alarm, work_paid_for, busy_until) = Default::default();
-        Process { executor, machine, rpc, boot, waiting, datagrams_dropped, alarm, work_paid_for, busy_until }
+        let (waiting, inbox, datagrams_dropped, alarm, work_paid_for, busy_until) = Default::default();
+        Process {
+            executor,
+            machine,
+            rpc,
+            boot,
+            waiting,
+            inbox,
+            datagrams_dropped,
+            alarm,
+            work_paid_for,
+            busy_until,
+        }
     }
 }
 
@@ -70,13 +83,24 @@ impl Hardware {
             }
             return;
         }
-        if core.now() < process.busy_until.get() {
+        if !self.message_time.get().is_zero() {
+            let has_room = process.inbox.borrow_mut().push(input);
+            process.datagrams_dropped.update(|count| count + u64::from(!has_room));
+        } else if core.now() < process.busy_until.get() {
             let index = self.index;
             return core
                 .at(process.busy_until.get(), move |core| core.hardware(index).input(core, boot, input));
+        } else {
+            self.hand_in(core, &process, input);
         }
+        drop(process);
+        self.poll(core);
+    }
+
+    fn hand_in(&self, core: &Core, process: &Process, input: Input) {
         logs::set_speaker(core.now(), Some(self.index));
         let deliver = |from, message| {
+            self.count_message();
             let message = core.network.borrow().tamper_with(from, self.index, message);
             process.rpc.deliver(from, message)
         };
@@ -86,8 +110,10 @@ impl Hardware {
             Input::ConnectionLost(peer) => process.rpc.connection_lost(peer),
             Input::Job(job) => job(),
         }
-        drop(process);
-        self.poll(core);
+    }
+
+    fn count_message(&self) {
+        self.messages.update(|count| count.saturating_add(1));
     }
 
     /// Runs the executor, and sets an alarm for its next deadline.
@@ -125,13 +151,18 @@ impl Hardware {
 
     /// Runs the executor once, and charges for what it did. Returns true if tasks are still ready.
     fn take_turn(&self, core: &Core, process: &Process) -> bool {
+        let read = process.inbox.borrow_mut().read();
+        read.into_iter().for_each(|input| self.hand_in(core, process, input));
         let _made_by_jobs = self.disk.take_reads();
-        let is_unfinished = process.executor.run();
+        let is_unfinished = process.executor.run() || !process.inbox.borrow().is_empty();
         let work = process.executor.host().work_done();
         let held = work - process.work_paid_for.replace(work)
-            + self.metadata_read_latency.get() * self.disk.take_reads();
+            + self.metadata_read_latency.get() * self.disk.take_reads()
+            + self.message_time.get() * self.messages.take();
         if held >= TURN_NOTICED_MIN {
             tracing::debug!(?held, "a long turn");
+        }
+        if held >= TURN_NOTICED_MIN || !self.message_time.get().is_zero() {
             process.busy_until.set(core.now() + held);
         }
         self.longest_turn.update(|longest| longest.max(held));
@@ -166,6 +197,7 @@ impl Machine for Simulated {
         assert!(parcel.message.head.len() <= Message::HEAD_BYTES_MAX, "a message's head is too long");
         assert!(parcel.message.body.len() <= Message::BODY_BYTES_MAX, "a message's body is too long");
         if self.is_alive() {
+            self.hardware.count_message();
             self.hardware.send(&self.core, parcel);
         }
     }
@@ -179,6 +211,7 @@ impl Machine for Simulated {
     fn send_datagram(&self, to: SocketAddr, head: Bytes) {
         assert!(head.len() <= 1200, "a datagram of {} bytes is too long", head.len());
         if self.is_alive() {
+            self.hardware.count_message();
             self.core.send_datagram(&self.hardware, to, head);
         }
     }

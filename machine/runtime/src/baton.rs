@@ -14,6 +14,7 @@
 use std::cell::RefCell;
 use std::mem::ManuallyDrop;
 use std::rc::Rc;
+use std::sync::atomic::{AtomicBool, Ordering};
 use std::sync::{Arc, Mutex, MutexGuard, OnceLock, PoisonError, Weak, mpsc};
 use std::time::Duration;
 use std::{io, thread};
@@ -31,6 +32,8 @@ const NOTES_MAX: usize = 256;
 const ROUNDS_FOR_OTHERS_MAX: usize = 4;
 /// Longer than nearly every turn.
 const CUT_IN_TIME_MAX: Duration = Duration::from_micros(300);
+/// By then a holder that had lost its processor has been lent a priority, and has let go.
+const PRESSING_TIME: Duration = Duration::from_millis(20);
 /// Turns that hold the mutex for at least this long are metered.
 const LONG_TURN: Duration = Duration::from_millis(1);
 
@@ -246,6 +249,24 @@ impl<T> Baton<T> {
         self.0.core.turn_or_leave(move |host| baton.with_state(host, work));
     }
 
+    /// Like [`enter`](Self::enter), for a hastened thread. A busy node's threads pass the baton on with hardly a gap, so it
+    /// could miss turn after turn. It then leaves `work` for the start of the next, and waits only for that.
+    pub fn press(&self, work: impl FnOnce(&T, &Host) + Send + 'static) {
+        let (core, began) = (&self.0.core, clock::now());
+        if let Some(logic) = core.logic.wait().insist_unless(|| clock::now() - began >= PRESSING_TIME) {
+            return core.turn_with(logic, |host| self.with_state(host, work));
+        }
+        let is_done = Arc::new(AtomicBool::new(false));
+        let done = is_done.clone();
+        self.leave(move |state, host| {
+            work(state, host);
+            done.store(true, Ordering::Release);
+        });
+        if let Some(logic) = core.logic.wait().insist_unless(|| is_done.load(Ordering::Acquire)) {
+            core.turn_with(logic, |_| ());
+        }
+    }
+
     /// Like [`post`](Self::post), for an event whose sender is waiting to send the next. It watches for the baton for a
     /// moment, since the holder would answer only after its own system calls. And it answers before it sees to any notes.
     pub fn cut_in(&self, work: impl FnOnce(&T, &Host) + Send + 'static) {
@@ -340,6 +361,20 @@ mod tests {
             unimplemented!()
         }
         fn halt(&self, _: &str) {}
+    }
+
+    #[test]
+    fn a_pressing_thread_need_not_get_the_baton_itself() {
+        let baton = Baton::start(|_| Ok(Rc::new(OnlyAClock))).unwrap();
+        let core = &baton.0.core;
+        thread::scope(|scope| {
+            let logic = core.take();
+            let pressing = scope.spawn(|| baton.press(|(), _| ()));
+            while !pressing.is_finished() {
+                std::mem::take(&mut *core.notes()).into_iter().for_each(|note| note(logic.executor.0.host()));
+                thread::yield_now();
+            }
+        });
     }
 
     #[test]

@@ -35,7 +35,10 @@ impl<T> Lock<T> {
     }
 
     pub(crate) fn take(&self) -> MutexGuard<'_, T> {
-        self.own(if is_this_thread_hastened() { self.insist() } else { self.mutex.lock().expect(POISONED) })
+        match is_this_thread_hastened() {
+            true => self.insist_unless(|| false).expect("it does not give up"),
+            false => self.own(self.mutex.lock().expect(POISONED)),
+        }
     }
 
     pub(crate) fn try_take(&self) -> Option<MutexGuard<'_, T>> {
@@ -51,24 +54,23 @@ impl<T> Lock<T> {
         guard
     }
 
-    fn insist(&self) -> MutexGuard<'_, T> {
+    /// For a hastened thread. `None` once it no longer needs the lock.
+    pub(crate) fn insist_unless(&self, is_needless: impl Fn() -> bool) -> Option<MutexGuard<'_, T>> {
         let (mut spins, mut backoff, mut loans) = (0, Backoff::new(FIRST_PAUSE, PAUSE_MAX), Vec::new());
-        loop {
-            match self.mutex.try_lock() {
-                Ok(guard) => return guard,
-                Err(TryLockError::Poisoned(_)) => panic!("{POISONED}"),
-                Err(TryLockError::WouldBlock) if spins < SPINS => {
-                    spins += 1;
-                    hint::spin_loop();
+        while !is_needless() {
+            if let Some(guard) = self.try_take() {
+                return Some(guard);
+            } else if spins < SPINS {
+                spins += 1;
+                hint::spin_loop();
+            } else {
+                if backoff.is_at_max() {
+                    loans.extend(Pid::from_raw(self.holder.load(Ordering::Relaxed)).and_then(Loan::to));
                 }
-                Err(TryLockError::WouldBlock) => {
-                    if backoff.is_at_max() {
-                        loans.extend(Pid::from_raw(self.holder.load(Ordering::Relaxed)).and_then(Loan::to));
-                    }
-                    thread::sleep(backoff.next_pause());
-                }
+                thread::sleep(backoff.next_pause());
             }
         }
+        None
     }
 }
 

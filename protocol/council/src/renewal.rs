@@ -70,7 +70,7 @@ impl Local {
             local.hear(seat.node, answer);
             std::future::ready(())
         });
-        self.host().spawn(self.clone().renew());
+        self.host().spawn_urgent(self.clone().renew());
     }
 
     /// A chair does not count, because one that is idle may not have noticed that its majority is gone.

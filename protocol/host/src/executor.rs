@@ -1,4 +1,4 @@
-//! Tasks, polled one at a time in the order in which they were woken.
+//! Tasks, polled one at a time in the order in which they were woken, unless there is a [backlog](crate::backlog).
 
 use std::cell::{Cell, RefCell};
 use std::collections::{BTreeMap, VecDeque};
@@ -17,6 +17,7 @@ use rand::rngs::SmallRng;
 use rand::{Rng, SeedableRng};
 use slab::Slab;
 
+use crate::backlog::{Backlog, Standing};
 use crate::timers::Timers;
 use crate::work::Account;
 use crate::{Lane, Machine, Meters};
@@ -25,6 +26,9 @@ use crate::{Lane, Machine, Meters};
 const POLLS_PER_RUN_MAX: usize = 512;
 /// For the same reason, a run ends once its tasks have been charged for this much work.
 const WORK_PER_RUN_MAX: Duration = Duration::from_millis(5);
+/// Not all work is charged, and a thread may lose its processor. So a run also ends once it has lasted that long, by a clock that
+/// is read after so many polls.
+const POLLS_PER_LOOK: usize = 16;
 
 /// Owns a node's tasks. Dropping it is a crash: they all end where they are.
 pub struct Executor {
@@ -40,6 +44,8 @@ struct Shared {
     /// A task's slot is empty while it is being polled.
     tasks: RefCell<Slab<Option<Running>>>,
     ready: Arc<ReadyQueue>,
+    /// What the last run has left, with all that has been woken since.
+    backlog: RefCell<Backlog>,
     crashed: Cell<bool>,
     timers: Timers,
     random: RefCell<SmallRng>,
@@ -62,16 +68,17 @@ struct Running {
 
 /// Behind a mutex because a job wakes its task from another thread.
 #[derive(Default)]
-struct ReadyQueue(Mutex<VecDeque<usize>>);
+struct ReadyQueue(Mutex<VecDeque<(usize, Standing)>>);
 
 impl ReadyQueue {
-    fn lock(&self) -> MutexGuard<'_, VecDeque<usize>> {
+    fn lock(&self) -> MutexGuard<'_, VecDeque<(usize, Standing)>> {
         self.0.lock().unwrap_or_else(PoisonError::into_inner)
     }
 }
 
 struct TaskWaker {
     slot: usize,
+    standing: Standing,
     /// Set while the task is in the ready queue, and for good once it has ended.
     queued: AtomicBool,
     ready: Arc<ReadyQueue>,
@@ -80,7 +87,7 @@ struct TaskWaker {
 impl Wake for TaskWaker {
     fn wake(self: Arc<Self>) {
         if !self.queued.swap(true, Ordering::AcqRel) {
-            self.ready.lock().push_back(self.slot);
+            self.ready.lock().push_back((self.slot, self.standing));
         }
     }
 }
@@ -91,6 +98,7 @@ impl Executor {
             machine,
             tasks: RefCell::default(),
             ready: Arc::default(),
+            backlog: RefCell::default(),
             crashed: Cell::new(false),
             timers: Timers::default(),
             random: RefCell::new(SmallRng::seed_from_u64(seed)),
@@ -108,12 +116,20 @@ impl Executor {
     /// Fires due timers and polls ready tasks. Returns true if some are still ready.
     pub fn run(&self) -> bool {
         let shared = &self.host.0;
-        shared.timers.fire(shared.machine.now());
+        let began = shared.machine.now();
+        shared.timers.fire(began);
+        shared.backlog.borrow_mut().begin_run();
+        let has_time = |polls: &usize| {
+            shared.account.in_this_run() < WORK_PER_RUN_MAX
+                && (polls % POLLS_PER_LOOK < POLLS_PER_LOOK - 1
+                    || shared.machine.now() - began < WORK_PER_RUN_MAX)
+        };
         let is_unfinished = 'run: {
-            for _ in (0..POLLS_PER_RUN_MAX).take_while(|_| shared.account.in_this_run() < WORK_PER_RUN_MAX) {
-                let Some(slot) = shared.ready.lock().pop_front() else { break 'run false };
+            for _ in (0..POLLS_PER_RUN_MAX).take_while(has_time) {
+                let Some(slot) = self.next_task() else { break 'run false };
                 self.poll(slot);
             }
+            self.add_to_backlog();
             true
         };
         shared.account.end_run(!is_unfinished);
@@ -122,12 +138,26 @@ impl Executor {
 
     /// Whether a task has been woken since the last run.
     pub fn has_ready_task(&self) -> bool {
-        !self.host.0.ready.lock().is_empty()
+        !self.host.0.ready.lock().is_empty() || !self.host.0.backlog.borrow().is_empty()
     }
 
     /// When to call [`run`](Self::run) again if nothing else happens.
     pub fn next_deadline(&self) -> Option<Instant> {
         self.host.0.timers.next_deadline()
+    }
+
+    fn next_task(&self) -> Option<usize> {
+        let shared = &self.host.0;
+        if shared.backlog.borrow().is_empty() {
+            return shared.ready.lock().pop_front().map(|(slot, _)| slot);
+        }
+        self.add_to_backlog();
+        shared.backlog.borrow_mut().pop()
+    }
+
+    fn add_to_backlog(&self) {
+        let mut backlog = self.host.0.backlog.borrow_mut();
+        self.host.0.ready.lock().drain(..).for_each(|(slot, standing)| backlog.push(slot, standing));
     }
 
     fn poll(&self, slot: usize) {
@@ -199,13 +229,26 @@ impl Host {
 
     /// Starts a task that runs to its end.
     pub fn spawn(&self, future: impl Future<Output = ()> + 'static) {
+        self.spawn_as(Standing::Ordinary, future)
+    }
+
+    /// For a task that leases or commits wait for, and that does little. It goes ahead of any backlog.
+    pub fn spawn_urgent(&self, future: impl Future<Output = ()> + 'static) {
+        self.spawn_as(Standing::Urgent, future)
+    }
+
+    pub(crate) fn spawn_as(&self, standing: Standing, future: impl Future<Output = ()> + 'static) {
         if self.0.crashed.get() {
             return;
         }
         let mut tasks = self.0.tasks.borrow_mut();
         let entry = tasks.vacant_entry();
-        let waker =
-            Arc::new(TaskWaker { slot: entry.key(), queued: false.into(), ready: self.0.ready.clone() });
+        let waker = Arc::new(TaskWaker {
+            slot: entry.key(),
+            standing,
+            queued: false.into(),
+            ready: self.0.ready.clone(),
+        });
         waker.wake_by_ref();
         entry.insert(Some(Running { future: Box::pin(future), waker }));
     }

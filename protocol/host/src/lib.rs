@@ -8,12 +8,13 @@
 //! | File | Mechanism |
 //! |---|---|
 //! | `machine`, `disk` | the outside world, as traits |
-//! | `executor`, `timers` | running tasks |
+//! | `executor`, `timers`, `backlog` | running tasks |
 //! | `work` | counting the time spent under the node's lock, and sharing the lock |
 //! | `signal`, `budget` | waiting for a condition, or for a share of something bounded |
 //! | `rpc` | typed calls between nodes, and telling gone from busy |
 //! | `meters` | counting, for people to look at |
 
+mod backlog;
 mod budget;
 pub mod disk;
 mod executor;

@@ -67,6 +67,12 @@ impl Host {
         self.sleep_until(self.now() + span)
     }
 
+    /// For a wait that looks at something once in each `period`. All such waits then wake the node together. Each by itself would
+    /// cost a wake-up, and a crowd of them would take the time that their answers need.
+    pub fn next_tick(&self, period: Duration) -> Instant {
+        Instant((self.now() + period / 2).0.next_multiple_of(period.as_nanos() as u64))
+    }
+
     /// Gives up on `future` at `deadline`. A result that is ready counts, however late.
     pub async fn until<T>(&self, deadline: Instant, future: impl Future<Output = T>) -> Result<T, TimedOut> {
         match select(pin!(future), self.sleep_until(deadline)).await {

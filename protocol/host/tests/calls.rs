@@ -1,11 +1,13 @@
 //! Calls between simulated machines.
 
+use std::cell::Cell;
+use std::rc::Rc;
 use std::time::Duration;
 
-use larkfs_base::{Bytes, ClusterId, NodeId};
-use larkfs_host::rpc::{CallError, Method, Refusal, Request, Service};
-use larkfs_host::{Budget, Message, Work};
-use larkfs_world::{Computer, TURN_MAX, World};
+use larkfs_base::{Bytes, ClusterId, MIB, NodeId};
+use larkfs_host::rpc::{CallError, Claim, Method, Refusal, Request, Service, Waits};
+use larkfs_host::{Budget, Message, Signal, Work};
+use larkfs_world::{Computer, Outcome, TURN_MAX, World};
 use serde::{Deserialize, Serialize};
 
 const LIMIT: Duration = Duration::from_secs(10);
@@ -196,4 +198,118 @@ fn work_makes_a_node_silent_unless_it_gives_way() {
         let is_prompt = call(&nodes[0], 2, Duration::ZERO).is_ok() && world.now() - began < TURN_MAX;
         assert_eq!((is_prompt, nodes[1].longest_turn() < TURN_MAX), (gives_way, gives_way));
     }
+}
+
+/// Goes on for as long as it is set.
+struct Patient(Rc<Cell<bool>>);
+
+impl Waits for Patient {
+    fn look_around(&self) {}
+
+    fn goes_on(&self) -> bool {
+        self.0.get()
+    }
+}
+
+fn call_patiently(
+    from: &Computer,
+    work: Duration,
+    goes_on: &Rc<Cell<bool>>,
+) -> Outcome<Result<(), CallError>> {
+    let (rpc, caller) = (from.rpc(), Patient(goes_on.clone()));
+    from.spawn(async move { rpc.call_while_in_hand(NodeId(2), &Dawdle(work), LIMIT, &caller).await })
+}
+
+#[test]
+fn a_call_in_hand_is_waited_for_while_it_is_wanted() {
+    let (world, nodes) = three_nodes();
+    let (always, for_now) = (Rc::new(Cell::new(true)), Rc::new(Cell::new(true)));
+    let calls = [&always, &for_now].map(|it| call_patiently(&nodes[0], LIMIT * 5, it));
+    world.run_for(LIMIT * 5 / 2);
+    for_now.set(false);
+    world.run_for(LIMIT);
+    assert_eq!(calls.each_ref().map(Outcome::take), [None, Some(Err(CallError::TimedOut))]);
+    world.run_for(LIMIT * 2);
+    assert_eq!(calls[0].take(), Some(Ok(())));
+}
+
+#[test]
+fn a_call_whose_connection_stalls_ends_at_its_limit_although_it_is_in_hand() {
+    let (world, nodes) = three_nodes();
+    let call = call_patiently(&nodes[0], LIMIT * 5, &Rc::new(Cell::new(true)));
+    world.run_for(LIMIT / 10);
+    nodes[1].set_connection_delay(LIMIT * 10);
+    world.run_for(LIMIT * 91 / 100);
+    assert!(matches!(call.take(), Some(Err(_))));
+}
+
+#[test]
+fn many_calls_to_one_peer_share_their_probes() {
+    let (world, nodes) = three_nodes();
+    for _ in 0..1000 {
+        let rpc = nodes[0].rpc();
+        nodes[0].spawn(async move { rpc.call(NodeId(2), &Dawdle(LIMIT), LIMIT).await });
+        world.run_for(Duration::from_millis(1));
+    }
+    world.run_for(Duration::from_secs(4));
+    assert!(nodes[0].host().meters().count("rpc_probes") < 100);
+}
+
+/// Answered once a request with `true` has been worked on. They are all of one kind.
+#[derive(Serialize, Deserialize)]
+struct Await(bool);
+
+impl Request for Await {
+    const METHOD: Method = Method(Service::Node, 253);
+    type Reply = ();
+}
+
+#[test]
+fn requests_that_wait_for_one_behind_them_at_the_bound_do_not_wait_for_ever() {
+    let (world, nodes) = three_nodes();
+    let (server, came) = (nodes[1].rpc(), Rc::new((Cell::new(false), Signal::default())));
+    let claim = |_: &Await| Some(Claim { kind: 0, subject: 0, bytes: MIB });
+    server.serve_within_bounds(claim, move |Await(is_awaited)| {
+        let came = came.clone();
+        async move {
+            came.0.update(|had_come| had_come || is_awaited);
+            came.1.notify();
+            came.1.wait_until(|| came.0.get()).await
+        }
+    });
+    let calls = Vec::from_iter((0..=50).map(|number| {
+        let rpc = nodes[0].rpc();
+        nodes[0].spawn(async move { rpc.call(NodeId(2), &Await(number == 50), LIMIT).await })
+    }));
+    world.run_for(Duration::from_secs(2));
+    assert!(!calls.iter().any(Outcome::is_ready) && server.bytes_claimed() < 32 * MIB);
+    world.run_for(LIMIT / 2);
+    assert!(calls.iter().all(|it| it.take() == Some(Ok(()))));
+    assert_eq!(server.bytes_claimed(), 0);
+}
+
+#[test]
+fn urgent_tasks_and_quiet_subjects_go_ahead_of_a_backlog() {
+    let (world, nodes) = three_nodes();
+    let (host, claim) =
+        (nodes[1].host(), |it: &Await| Some(Claim { kind: 0, subject: it.0.into(), bytes: 0 }));
+    nodes[1].set_message_time(Duration::from_micros(1));
+    let start = host.now() + Duration::from_secs(1);
+    nodes[1].rpc().serve_within_bounds(claim, move |_| {
+        let host = host.clone();
+        async move {
+            host.sleep_until(start).await;
+            host.charge(Work::Operations(250));
+        }
+    });
+    for _ in 0..3000 {
+        let rpc = nodes[0].rpc();
+        nodes[0].spawn(async move { rpc.call(NodeId(2), &Await(false), LIMIT).await });
+    }
+    world.run_for(Duration::from_millis(1100));
+    let (began, rpc, has_run) = (world.now(), nodes[2].rpc(), Rc::new(Cell::new(false)));
+    let flag = has_run.clone();
+    nodes[1].host().spawn_urgent(async move { flag.set(true) });
+    assert_eq!(nodes[2].run(async move { rpc.call(NodeId(2), &Await(true), LIMIT).await }), Ok(()));
+    assert!(has_run.get() && world.now() - began < TURN_MAX, "it took {:?}", world.now() - began);
 }

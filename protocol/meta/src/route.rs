@@ -3,13 +3,16 @@
 use std::cell::RefCell;
 use std::collections::BTreeMap;
 use std::pin::pin;
+use std::rc::Rc;
 use std::time::Duration;
 
 use futures::future::{Either, select};
-use larkfs_base::{Backoff, NodeId, ShardId, lease_times};
-use larkfs_host::rpc::{self, CallError, Request};
+use larkfs_base::{Backoff, Instant, Level, NodeId, ShardId, lease_times};
+use larkfs_host::rpc::{self, CallError, Request, Waits};
 use larkfs_map::View;
+use rand::seq::IteratorRandom;
 
+use crate::pacing::Pacing;
 use crate::poison::{Advice, Evidence};
 use crate::{Complaint, Ping, Redirect};
 
@@ -21,12 +24,16 @@ const PAUSE_MIN: Duration = Duration::from_millis(4);
 const PAUSE_MAX: Duration = Duration::from_millis(150);
 /// An attempt that takes this long to fail starts the pauses over.
 const SLOW_FAILURE: Duration = Duration::from_millis(50);
+/// All the calls that wait long for one shard's manager share one check that it still is that.
+const CHECK_INTERVAL: Duration = Duration::from_secs(1);
 const NOBODY: Redirect = Redirect::NotManager { hint: None };
 
 /// Remembers who managed each shard last, which is only a hint.
 pub struct Router {
     view: View,
-    managers: RefCell<BTreeMap<ShardId, NodeId>>,
+    managers: Rc<RefCell<BTreeMap<ShardId, NodeId>>>,
+    next_checks: RefCell<BTreeMap<ShardId, Instant>>,
+    pacing: Pacing,
 }
 
 /// One call's search for a manager.
@@ -39,11 +46,21 @@ pub struct Search<'a> {
     referral: Option<(NodeId, NodeId)>,
     complaint: bool,
     evidence: Evidence,
+    was_sent_back: bool,
+}
+
+/// A request that has been sent to a shard's manager, which may take long.
+struct Sent<'a, F> {
+    router: &'a Router,
+    shard: ShardId,
+    target: NodeId,
+    is_current: F,
 }
 
 impl Router {
     pub fn new(view: &View) -> Router {
-        Router { view: view.clone(), managers: RefCell::default() }
+        let (managers, next_checks, pacing) = Default::default();
+        Router { view: view.clone(), managers, next_checks, pacing }
     }
 
     pub fn search(&self, shard: ShardId) -> Search<'_> {
@@ -55,6 +72,7 @@ impl Router {
             referral: None,
             complaint: false,
             evidence: Evidence::default(),
+            was_sent_back: false,
         }
     }
 
@@ -66,7 +84,7 @@ impl Router {
     {
         let mut search = self.search(shard);
         loop {
-            match search.attempt(&request).await {
+            match search.attempt(&request, || true).await {
                 Err(Redirect::NotManager { .. }) => {}
                 settled => return settled,
             }
@@ -76,8 +94,12 @@ impl Router {
 
 impl Search<'_> {
     /// Sends `request(complaint)` once, to the likeliest node that has not just failed, after a pause
-    /// if several have.
-    pub async fn attempt<R, T>(&mut self, request: impl Fn(bool) -> R) -> Result<T, Redirect>
+    /// if several have. It waits for as long as the manager has the request in hand, and that `is_current`.
+    pub async fn attempt<R, T>(
+        &mut self,
+        request: impl Fn(bool) -> R,
+        is_current: impl Fn() -> bool,
+    ) -> Result<T, Redirect>
     where
         R: Request<Reply = Result<T, Redirect>>,
     {
@@ -91,8 +113,8 @@ impl Search<'_> {
         let target = target.ok_or(NOBODY)?;
 
         if self.evidence.needs_ping() {
-            let reply =
-                self.send(target, referral, &Ping { shard: self.shard, complaint: self.complaint }).await;
+            let ping = Ping { shard: self.shard, complaint: self.complaint };
+            let reply = self.send(target, referral, &ping, &is_current).await;
             let term = self.take_reply(target, reply)?;
             match self.evidence.note_ping(term) {
                 Advice::Send => {}
@@ -104,7 +126,7 @@ impl Search<'_> {
             }
         }
         let began = view.host().now();
-        let reply = self.send(target, referral, &request(self.complaint)).await;
+        let reply = self.send(target, referral, &request(self.complaint), &is_current).await;
         self.evidence.note_attempt(target, view.host().now() - began, reply.as_ref().err().copied());
         // Waiting for a silent manager has been pause enough, and its successor may be ready at any moment.
         if reply.is_err() && view.host().now() - began >= SLOW_FAILURE {
@@ -113,6 +135,12 @@ impl Search<'_> {
         match reply {
             Err(CallError::Refused(rpc::Refusal::TooLong)) => {
                 Err(self.give_up::<R>("it or its reply is too long"))
+            }
+            Err(CallError::Refused(rpc::Refusal::Overloaded)) => {
+                self.router.managers.borrow_mut().insert(self.shard, target);
+                let is_repeat = std::mem::replace(&mut self.was_sent_back, true);
+                self.router.pacing.wait(view.host(), (target, R::METHOD), is_repeat).await;
+                Err(NOBODY)
             }
             Err(_) if self.evidence.is_conclusive() => {
                 self.distrust();
@@ -133,6 +161,7 @@ impl Search<'_> {
         target: NodeId,
         referral: Option<(NodeId, NodeId)>,
         request: &R,
+        is_current: impl Fn() -> bool,
     ) -> Result<R::Reply, CallError> {
         let view = &self.router.view;
         let call = pin!(async {
@@ -140,6 +169,10 @@ impl Search<'_> {
                 // A manager that its replicas can reach and we cannot is called through one of them.
                 Some((replica, manager)) if view.rpc().is_silent(manager) => {
                     view.rpc().call_via(replica, manager, request, ANSWER_TIME_MAX).await
+                }
+                _ if view.map().allows(Level(9)) => {
+                    let sent = Sent { router: self.router, shard: self.shard, target, is_current };
+                    view.rpc().call_while_in_hand(target, request, ANSWER_TIME_MAX, &sent).await
                 }
                 _ => view.rpc().call(target, request, ANSWER_TIME_MAX).await,
             }
@@ -211,5 +244,39 @@ impl Search<'_> {
         }
         self.complaint |= self.attempts >= 2;
         candidates.get(self.attempts as usize % candidates.len().max(1)).copied()
+    }
+}
+
+impl<F: Fn() -> bool> Waits for Sent<'_, F> {
+    /// A manager that has lost its replicas may not know it, and would keep the request for ever. So it is made to check, and
+    /// another replica is asked who manages the shard.
+    fn look_around(&self) {
+        let Sent { router, shard, target, .. } = *self;
+        let (view, managers, now) = (router.view.clone(), router.managers.clone(), router.view.host().now());
+        if router.next_checks.borrow().get(&shard).is_some_and(|&next| now < next) {
+            return;
+        }
+        router.next_checks.borrow_mut().insert(shard, now + CHECK_INTERVAL);
+        view.rpc().cast_datagram(target, &Complaint(shard));
+        let map = view.map();
+        let replicas = map.shard(shard).into_iter().flat_map(|shard| &shard.replicas).map(|it| it.node);
+        let others = replicas.filter(|&it| it != target && view.is_responsive(it));
+        let Some(other) = view.host().random(|random| others.choose(random)) else { return };
+        router.view.host().spawn(async move {
+            let manager =
+                match view.rpc().call(other, &Ping { shard, complaint: true }, ANSWER_TIME_MAX).await {
+                    Ok(Ok(_)) => Some(other),
+                    Ok(Err(Redirect::NotManager { hint })) => hint,
+                    _ => None,
+                };
+            managers.borrow_mut().extend(manager.map(|it| (shard, it)));
+        });
+    }
+
+    fn goes_on(&self) -> bool {
+        let known = self.router.managers.borrow().get(&self.shard).copied();
+        known.is_none_or(|it| it == self.target)
+            && self.router.view.is_responsive(self.target)
+            && (self.is_current)()
     }
 }

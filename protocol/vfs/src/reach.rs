@@ -81,7 +81,7 @@ impl Vfs {
             vfs.await_writers_growth(&file, size).await;
             file.standstill.end();
         }));
-        while self.host.timeout(STUCK_AFTER, &mut settled).await.is_err() {
+        while self.host.until(self.host.next_tick(STUCK_AFTER), &mut settled).await.is_err() {
             // A manager that is slow to answer is part of no circle.
             if is_asking.get() {
                 continue;

@@ -26,6 +26,9 @@ const DIRECTORY_TIMES_AGE_MAX: Duration = Duration::from_millis(750);
 /// Attributes that are usable until then hold for as long as their token does.
 const EXACT: Instant = Instant(u64::MAX);
 
+/// They take some megabytes.
+const LETTINGS_GO_MAX: usize = 65_536;
+
 /// Orders calls and lettings-go.
 #[derive(Debug, Clone, Copy, Default, PartialEq, Eq, PartialOrd, Ord)]
 pub(crate) struct Ticket(u64);
@@ -105,6 +108,11 @@ impl Tokens {
                 self.let_go.remove(&token);
             }
         }
+    }
+
+    /// Whether the calls that have been in flight for long should begin anew, so that what was let go of since can be forgotten.
+    pub fn remembers_too_much(&self) -> bool {
+        self.let_go_order.len() > LETTINGS_GO_MAX
     }
 
     pub fn let_go(&mut self, token: &Token) -> Option<Held> {

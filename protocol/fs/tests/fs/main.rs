@@ -25,6 +25,7 @@ mod notices;
 mod onlookers;
 mod other_bytes;
 mod other_writers;
+mod overload;
 mod overtaken;
 mod owed_drops;
 mod passing_readers;

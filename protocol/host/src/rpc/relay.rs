@@ -56,7 +56,8 @@ impl Rpc {
         self.serve_with_body(move |_, Relay { to, method, class, request }, body| {
             let rpc = rpc.clone();
             async move {
-                match rpc.call_encoded(Peer::Node(to), class, method, &request, body, RELAY_TIME_MAX).await {
+                let limit = |_| rpc.0.host.sleep(RELAY_TIME_MAX);
+                match rpc.call_encoded(Peer::Node(to), class, method, &request, body, limit).await {
                     Ok(reply) => (Some(Ok(reply.head)), reply.body),
                     Err(CallError::Refused(refusal @ (Refusal::TooLong | Refusal::Crashed))) => {
                         (Some(Err(refusal)), Rope::new())

@@ -6,7 +6,7 @@
 //! and echoes count as signs of life: they prove that the path works both ways.
 //!
 //! Probing must not be what keeps an overloaded cluster overloaded. So the longer a call has waited on a
-//! peer that echoes, and the slower all replies have been of late, the fewer probes it sends.
+//! peer that echoes, and the slower all replies have been of late, the fewer probes it sends. All calls to one peer share them.
 //!
 //! Silence is a hint for choosing whom to ask. Nothing is ever concluded from it.
 
@@ -33,6 +33,9 @@ const REPLY_TIME_COUNTED_MAX: Duration = Duration::from_secs(1);
 pub(super) struct Silences {
     /// Only peers that have not been heard from since they were last probed.
     doubts: RefCell<BTreeMap<SocketAddr, Doubt>>,
+    /// The earliest time for each peer's next probe, even if it has answered the last.
+    next_probes: RefCell<BTreeMap<SocketAddr, Instant>>,
+    last_replies: RefCell<BTreeMap<SocketAddr, LastReply>>,
     /// Notified when a peer has missed its first probe.
     missed: Signal,
     probed: Signal,
@@ -47,12 +50,22 @@ pub(super) struct Silences {
 #[derive(Default)]
 struct Doubt {
     probes: u32,
-    next_probe: Instant,
+}
+
+/// How far a peer has got with the calls on its control connection.
+#[derive(Clone, Copy, Default)]
+pub(super) struct LastReply {
+    pub at: Instant,
+    /// The highest number that it has answered.
+    pub latest_call: u64,
 }
 
 impl Silences {
     pub(super) fn heard(&self, peer: SocketAddr) {
-        self.doubts.borrow_mut().remove(&peer);
+        // The long pause between a silent peer's probes is over too.
+        if self.doubts.borrow_mut().remove(&peer).is_some_and(|it| it.probes > PROBES_UNANSWERED_MAX) {
+            self.next_probes.borrow_mut().remove(&peer);
+        }
     }
 
     pub(super) fn echoed(&self, peer: SocketAddr, took: Duration) {
@@ -63,6 +76,16 @@ impl Silences {
     pub(super) fn replied(&self, had_body: bool, took: Duration) {
         let usual = if had_body { &self.delivery_time } else { &self.reply_time };
         usual.update(|smoothed| (smoothed * 15 + took.min(REPLY_TIME_COUNTED_MAX)) / 16);
+    }
+
+    pub(super) fn note_reply(&self, peer: SocketAddr, call: u64, now: Instant) {
+        let mut replies = self.last_replies.borrow_mut();
+        let last = replies.entry(peer).or_default();
+        *last = LastReply { at: now, latest_call: last.latest_call.max(call) };
+    }
+
+    pub(super) fn last_reply(&self, peer: SocketAddr) -> Option<LastReply> {
+        self.last_replies.borrow().get(&peer).copied()
     }
 
     /// Between probes that go unanswered.
@@ -86,11 +109,12 @@ impl Silences {
     /// Counts a probe, if one is due.
     fn take_probe(&self, peer: SocketAddr, now: Instant) -> bool {
         let interval = if self.is_silent(peer) { PROBE_INTERVAL_MAX } else { self.interval() * 3 / 4 };
-        let mut doubts = self.doubts.borrow_mut();
-        let doubt = doubts.entry(peer).or_default();
-        let due = now >= doubt.next_probe;
+        let due = self.next_probes.borrow().get(&peer).is_none_or(|&next| now >= next);
         if due {
-            *doubt = Doubt { probes: doubt.probes.saturating_add(1), next_probe: now + interval };
+            self.next_probes.borrow_mut().insert(peer, now + interval);
+            let mut doubts = self.doubts.borrow_mut();
+            let doubt = doubts.entry(peer).or_default();
+            doubt.probes = doubt.probes.saturating_add(1);
             if doubt.probes == 2 {
                 self.missed.notify();
             }

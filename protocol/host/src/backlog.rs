@@ -1,0 +1,100 @@
+//! The order in which tasks run once more are ready than one run of the executor can poll.
+//!
+//! In the order of waking, a lease or a commit would wait for every request that a crowd has brought, and so would the
+//! requests for a quiet file. So each run begins with the urgent tasks. After those, the node's own tasks alternate with
+//! other nodes' requests, whose subjects take turns.
+
+use std::collections::btree_map::Entry;
+use std::collections::{BTreeMap, VecDeque};
+
+/// What a task works for.
+#[derive(Debug, Clone, Copy, PartialEq, Eq)]
+pub(crate) enum Standing {
+    /// Leases and Raft, which do little, and for which everything else waits.
+    Urgent,
+    Ordinary,
+    /// A request about that [subject](crate::rpc::Claim::subject).
+    Request(u64),
+}
+
+/// The slots of the tasks that are ready.
+#[derive(Default)]
+pub(crate) struct Backlog {
+    urgent: VecDeque<usize>,
+    ordinary: VecDeque<usize>,
+    requests: BTreeMap<u64, VecDeque<usize>>,
+    /// The subjects of `requests`, in the order of their turns.
+    turns: VecDeque<u64>,
+    is_turn_of_requests: bool,
+    /// Urgent tasks that are woken amid a run wait for the next, so that Raft still sends many proposals at once.
+    urgent_polls_left: usize,
+}
+
+/// In one run. An urgent task that keeps waking itself must not stop all others.
+const URGENT_POLLS_MAX: usize = 256;
+
+impl Backlog {
+    pub fn is_empty(&self) -> bool {
+        self.urgent.is_empty() && self.ordinary.is_empty() && self.turns.is_empty()
+    }
+
+    pub fn begin_run(&mut self) {
+        self.urgent_polls_left = URGENT_POLLS_MAX;
+    }
+
+    pub fn push(&mut self, slot: usize, standing: Standing) {
+        match standing {
+            Standing::Urgent => self.urgent.push_back(slot),
+            Standing::Ordinary => self.ordinary.push_back(slot),
+            Standing::Request(subject) => {
+                let line = self.requests.entry(subject).or_default();
+                self.turns.extend(line.is_empty().then_some(subject));
+                line.push_back(slot);
+            }
+        }
+    }
+
+    pub fn pop(&mut self) -> Option<usize> {
+        if self.urgent_polls_left > 0 && !self.urgent.is_empty() {
+            self.urgent_polls_left -= 1;
+            return self.urgent.pop_front();
+        }
+        self.urgent_polls_left = 0;
+        self.is_turn_of_requests ^= true;
+        let next = match self.is_turn_of_requests {
+            true => self.pop_request().or_else(|| self.ordinary.pop_front()),
+            false => self.ordinary.pop_front().or_else(|| self.pop_request()),
+        };
+        next.or_else(|| self.urgent.pop_front())
+    }
+
+    fn pop_request(&mut self) -> Option<usize> {
+        let subject = self.turns.pop_front()?;
+        let Entry::Occupied(mut line) = self.requests.entry(subject) else { return None };
+        let slot = line.get_mut().pop_front();
+        match line.get().is_empty() {
+            true => drop(line.remove()),
+            false => self.turns.push_back(subject),
+        }
+        slot
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn urgent_tasks_begin_a_run_and_then_subjects_take_turns() {
+        let mut backlog = Backlog::default();
+        (10..13).for_each(|slot| backlog.push(slot, Standing::Request(1)));
+        backlog.push(20, Standing::Request(2));
+        backlog.push(30, Standing::Ordinary);
+        backlog.push(0, Standing::Urgent);
+        backlog.begin_run();
+        assert_eq!([backlog.pop(), backlog.pop()], [Some(0), Some(10)]);
+        backlog.push(1, Standing::Urgent);
+        assert_eq!(Vec::from_iter(std::iter::from_fn(|| backlog.pop())), [30, 20, 11, 12, 1]);
+        assert!(backlog.is_empty());
+    }
+}
