@@ -41,6 +41,7 @@ Read these first. The rest of this page indexes the other entries.
 20. [What a release has stored is read where it lies.](pinned-formats.md) A test records the wire and disk formats from the source, so that neither can change unnoticed.
 
 ## Foundations
+- [a-managers-bounds.md](a-managers-bounds.md): A manager counts its requests in bytes, and its callers keep the rest. Refusing them and pacing their retries collapsed.
 - [bounded-work.md](bounded-work.md): One `close` could freeze several nodes. Large changes are now published at once and merged in steps, and the simulator charges for work.
 - [client-parts.md](client-parts.md): The client was split into nine parts with private state, and 200 seeds showed that its behaviour had not changed.
 - [upgrades.md](upgrades.md): Each node converts an older release's metadata by itself, and one renaming makes that count.

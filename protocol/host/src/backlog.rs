@@ -1,60 +1,78 @@
 //! The order in which tasks run once more are ready than one run of the executor can poll.
 //!
 //! In the order of waking, a lease or a commit would wait for every request that a crowd has brought, and so would the
-//! requests for a quiet file. So each run begins with the urgent tasks. After those, the node's own tasks alternate with
+//! requests for a quiet file. So every few runs begin with the urgent tasks. After those, the node's own tasks alternate with
 //! other nodes' requests, whose subjects take turns.
 
 use std::collections::btree_map::Entry;
 use std::collections::{BTreeMap, VecDeque};
 
 /// What a task works for.
-#[derive(Debug, Clone, Copy, PartialEq, Eq)]
+#[derive(Debug, Clone, Copy, Default, PartialEq, Eq)]
 pub(crate) enum Standing {
     /// Leases and Raft, which do little, and for which everything else waits.
     Urgent,
+    #[default]
     Ordinary,
     /// A request about that [subject](crate::rpc::Claim::subject).
     Request(u64),
 }
 
-/// The slots of the tasks that are ready.
-#[derive(Default)]
-pub(crate) struct Backlog {
-    urgent: VecDeque<usize>,
-    ordinary: VecDeque<usize>,
-    requests: BTreeMap<u64, VecDeque<usize>>,
+/// Tasks that are ready, or that have [given way](crate::Host::give_way).
+pub(crate) struct Backlog<T> {
+    urgent: VecDeque<T>,
+    ordinary: VecDeque<T>,
+    requests: BTreeMap<u64, VecDeque<T>>,
     /// The subjects of `requests`, in the order of their turns.
     turns: VecDeque<u64>,
     is_turn_of_requests: bool,
-    /// Urgent tasks that are woken amid a run wait for the next, so that Raft still sends many proposals at once.
+    runs: usize,
     urgent_polls_left: usize,
 }
 
+/// In between, urgent tasks wait while any other is ready, so that Raft sends many proposals at once.
+const RUNS_PER_URGENT_TURN: usize = 4;
 /// In one run. An urgent task that keeps waking itself must not stop all others.
 const URGENT_POLLS_MAX: usize = 256;
 
-impl Backlog {
+impl<T> Default for Backlog<T> {
+    fn default() -> Self {
+        let (urgent, ordinary, requests, turns) = Default::default();
+        Backlog {
+            urgent,
+            ordinary,
+            requests,
+            turns,
+            is_turn_of_requests: false,
+            runs: 0,
+            urgent_polls_left: 0,
+        }
+    }
+}
+
+impl<T> Backlog<T> {
     pub fn is_empty(&self) -> bool {
         self.urgent.is_empty() && self.ordinary.is_empty() && self.turns.is_empty()
     }
 
     pub fn begin_run(&mut self) {
-        self.urgent_polls_left = URGENT_POLLS_MAX;
+        self.urgent_polls_left = if self.runs == 0 { URGENT_POLLS_MAX } else { 0 };
+        self.runs = (self.runs + 1) % RUNS_PER_URGENT_TURN;
     }
 
-    pub fn push(&mut self, slot: usize, standing: Standing) {
+    pub fn push(&mut self, task: T, standing: Standing) {
         match standing {
-            Standing::Urgent => self.urgent.push_back(slot),
-            Standing::Ordinary => self.ordinary.push_back(slot),
+            Standing::Urgent => self.urgent.push_back(task),
+            Standing::Ordinary => self.ordinary.push_back(task),
             Standing::Request(subject) => {
                 let line = self.requests.entry(subject).or_default();
                 self.turns.extend(line.is_empty().then_some(subject));
-                line.push_back(slot);
+                line.push_back(task);
             }
         }
     }
 
-    pub fn pop(&mut self) -> Option<usize> {
+    pub fn pop(&mut self) -> Option<T> {
         if self.urgent_polls_left > 0 && !self.urgent.is_empty() {
             self.urgent_polls_left -= 1;
             return self.urgent.pop_front();
@@ -68,15 +86,15 @@ impl Backlog {
         next.or_else(|| self.urgent.pop_front())
     }
 
-    fn pop_request(&mut self) -> Option<usize> {
+    fn pop_request(&mut self) -> Option<T> {
         let subject = self.turns.pop_front()?;
         let Entry::Occupied(mut line) = self.requests.entry(subject) else { return None };
-        let slot = line.get_mut().pop_front();
+        let task = line.get_mut().pop_front();
         match line.get().is_empty() {
             true => drop(line.remove()),
             false => self.turns.push_back(subject),
         }
-        slot
+        task
     }
 }
 

@@ -45,7 +45,7 @@ struct Shared {
     tasks: RefCell<Slab<Option<Running>>>,
     ready: Arc<ReadyQueue>,
     /// What the last run has left, with all that has been woken since.
-    backlog: RefCell<Backlog>,
+    backlog: RefCell<Backlog<usize>>,
     crashed: Cell<bool>,
     timers: Timers,
     random: RefCell<SmallRng>,
@@ -148,7 +148,8 @@ impl Executor {
 
     fn next_task(&self) -> Option<usize> {
         let shared = &self.host.0;
-        if shared.backlog.borrow().is_empty() {
+        // Tasks that have given way come back one by one, and Raft would send each one's proposal by itself.
+        if shared.backlog.borrow().is_empty() && !shared.account.has_queue() {
             return shared.ready.lock().pop_front().map(|(slot, _)| slot);
         }
         self.add_to_backlog();
@@ -164,6 +165,7 @@ impl Executor {
         let tasks = &self.host.0.tasks;
         let Some(mut task) = tasks.borrow_mut().get_mut(slot).and_then(Option::take) else { return };
         task.waker.queued.swap(false, Ordering::AcqRel);
+        self.host.0.account.standing.set(task.waker.standing);
         let waker = Waker::from(task.waker.clone());
         match task.future.as_mut().poll(&mut Context::from_waker(&waker)) {
             Poll::Pending => tasks.borrow_mut()[slot] = Some(task),

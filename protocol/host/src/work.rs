@@ -5,7 +5,6 @@
 //! not timed, so that a seed replays exactly; the simulator turns the count into time.
 
 use std::cell::{Cell, RefCell};
-use std::collections::VecDeque;
 use std::future::poll_fn;
 use std::task::Poll;
 use std::time::Duration;
@@ -13,6 +12,7 @@ use std::time::Duration;
 use futures::channel::oneshot;
 
 use crate::Host;
+use crate::backlog::{Backlog, Standing};
 
 /// Once this much work has been done since the executor was last idle, tasks that give way must queue.
 const SLICE: Duration = Duration::from_millis(2);
@@ -58,12 +58,18 @@ pub(crate) struct Account {
     /// The total when no task was last ready.
     before_last_idle: Cell<Duration>,
     /// `Some` while a task is serving it.
-    queue: RefCell<Option<VecDeque<oneshot::Sender<()>>>>,
+    queue: RefCell<Option<Backlog<oneshot::Sender<()>>>>,
+    /// Of the task that is being polled.
+    pub standing: Cell<Standing>,
 }
 
 impl Account {
     pub fn in_this_run(&self) -> Duration {
         self.total.get() - self.before_this_run.get()
+    }
+
+    pub fn has_queue(&self) -> bool {
+        self.queue.borrow().is_some()
     }
 
     pub fn end_run(&self, is_idle: bool) {
@@ -94,9 +100,10 @@ impl Host {
         let (sender, turn) = oneshot::channel();
         let start_serving = || {
             self.spawn(self.clone().serve_queue());
-            VecDeque::new()
+            Backlog::default()
         };
-        account.queue.borrow_mut().get_or_insert_with(start_serving).push_back(sender);
+        let standing = Some(account.standing.get()).filter(|&it| it != Standing::Urgent).unwrap_or_default();
+        account.queue.borrow_mut().get_or_insert_with(start_serving).push(sender, standing);
         let _node_may_have_crashed = turn.await;
     }
 
@@ -123,7 +130,7 @@ impl Host {
                 self.sleep(REST_MAX.min(unrested / WORK_PER_REST)).await;
                 before_last_rest = account.total.get();
             }
-            let Some(next) = account.queue.borrow_mut().as_mut().and_then(VecDeque::pop_front) else { break };
+            let Some(next) = account.queue.borrow_mut().as_mut().and_then(Backlog::pop) else { break };
             let _waiter_may_be_gone = next.send(());
             self.yield_now().await;
         }

@@ -289,7 +289,7 @@ fn requests_that_wait_for_one_behind_them_at_the_bound_do_not_wait_for_ever() {
 }
 
 #[test]
-fn urgent_tasks_and_quiet_subjects_go_ahead_of_a_backlog() {
+fn a_quiet_subject_goes_ahead_of_a_backlog() {
     let (world, nodes) = three_nodes();
     let (host, claim) =
         (nodes[1].host(), |it: &Await| Some(Claim { kind: 0, subject: it.0.into(), bytes: 0 }));
@@ -307,9 +307,7 @@ fn urgent_tasks_and_quiet_subjects_go_ahead_of_a_backlog() {
         nodes[0].spawn(async move { rpc.call(NodeId(2), &Await(false), LIMIT).await });
     }
     world.run_for(Duration::from_millis(1100));
-    let (began, rpc, has_run) = (world.now(), nodes[2].rpc(), Rc::new(Cell::new(false)));
-    let flag = has_run.clone();
-    nodes[1].host().spawn_urgent(async move { flag.set(true) });
+    let (began, rpc) = (world.now(), nodes[2].rpc());
     assert_eq!(nodes[2].run(async move { rpc.call(NodeId(2), &Await(true), LIMIT).await }), Ok(()));
-    assert!(has_run.get() && world.now() - began < TURN_MAX, "it took {:?}", world.now() - began);
+    assert!(world.now() - began < TURN_MAX, "it took {:?}", world.now() - began);
 }

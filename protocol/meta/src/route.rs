@@ -6,13 +6,12 @@ use std::pin::pin;
 use std::rc::Rc;
 use std::time::Duration;
 
-use futures::future::{Either, select};
+use futures::future::{Either, OptionFuture, select};
 use larkfs_base::{Backoff, Instant, Level, NodeId, ShardId, lease_times};
-use larkfs_host::rpc::{self, CallError, Request, Waits};
+use larkfs_host::rpc::{self, CallError, Claim, Request, Waits, Window};
 use larkfs_map::View;
 use rand::seq::IteratorRandom;
 
-use crate::pacing::Pacing;
 use crate::poison::{Advice, Evidence};
 use crate::{Complaint, Ping, Redirect};
 
@@ -33,7 +32,7 @@ pub struct Router {
     view: View,
     managers: Rc<RefCell<BTreeMap<ShardId, NodeId>>>,
     next_checks: RefCell<BTreeMap<ShardId, Instant>>,
-    pacing: Pacing,
+    windows: RefCell<BTreeMap<ShardId, Rc<Window>>>,
 }
 
 /// One call's search for a manager.
@@ -46,7 +45,7 @@ pub struct Search<'a> {
     referral: Option<(NodeId, NodeId)>,
     complaint: bool,
     evidence: Evidence,
-    was_sent_back: bool,
+    claim: Option<Claim>,
 }
 
 /// A request that has been sent to a shard's manager, which may take long.
@@ -59,8 +58,8 @@ struct Sent<'a, F> {
 
 impl Router {
     pub fn new(view: &View) -> Router {
-        let (managers, next_checks, pacing) = Default::default();
-        Router { view: view.clone(), managers, next_checks, pacing }
+        let (managers, next_checks, windows) = Default::default();
+        Router { view: view.clone(), managers, next_checks, windows }
     }
 
     pub fn search(&self, shard: ShardId) -> Search<'_> {
@@ -72,7 +71,7 @@ impl Router {
             referral: None,
             complaint: false,
             evidence: Evidence::default(),
-            was_sent_back: false,
+            claim: None,
         }
     }
 
@@ -93,6 +92,11 @@ impl Router {
 }
 
 impl Search<'_> {
+    /// For a request of which programs can make any number. Each attempt then waits for a place in the shard's [`Window`].
+    pub fn set_claim(&mut self, claim: Option<Claim>) {
+        self.claim = claim.filter(|_| self.router.view.map().allows(Level(9)));
+    }
+
     /// Sends `request(complaint)` once, to the likeliest node that has not just failed, after a pause
     /// if several have. It waits for as long as the manager has the request in hand, and that `is_current`.
     pub async fn attempt<R, T>(
@@ -104,6 +108,9 @@ impl Search<'_> {
         R: Request<Reply = Result<T, Redirect>>,
     {
         let view = &self.router.view;
+        let new = || Rc::new(Window::new(view.host()));
+        let window = self.router.windows.borrow_mut().entry(self.shard).or_insert_with(new).clone();
+        let _place = OptionFuture::from(self.claim.map(|claim| window.enter(R::METHOD, claim))).await;
         if self.attempts >= 2 {
             view.host().sleep(view.host().jitter(self.backoff.next_pause())).await;
         }
@@ -128,6 +135,11 @@ impl Search<'_> {
         let began = view.host().now();
         let reply = self.send(target, referral, &request(self.complaint), &is_current).await;
         self.evidence.note_attempt(target, view.host().now() - began, reply.as_ref().err().copied());
+        match reply {
+            Ok(Err(Redirect::NotManager { .. })) => {}
+            Ok(_) => window.note_answer(view.host().now() - began),
+            Err(_) => window.note_failure(),
+        }
         // Waiting for a silent manager has been pause enough, and its successor may be ready at any moment.
         if reply.is_err() && view.host().now() - began >= SLOW_FAILURE {
             self.backoff.reset();
@@ -138,8 +150,6 @@ impl Search<'_> {
             }
             Err(CallError::Refused(rpc::Refusal::Overloaded)) => {
                 self.router.managers.borrow_mut().insert(self.shard, target);
-                let is_repeat = std::mem::replace(&mut self.was_sent_back, true);
-                self.router.pacing.wait(view.host(), (target, R::METHOD), is_repeat).await;
                 Err(NOBODY)
             }
             Err(_) if self.evidence.is_conclusive() => {

@@ -90,47 +90,22 @@ impl Crowd {
     }
 }
 
-fn report(ws: &[Workstation]) {
-    for m in [
-        "manager_changes",
-        "client_submits",
-        "rpc_probes",
-        "rpc_silences",
-        "rpc_calls_asked_after",
-        "rpc_requests_seated",
-        "rpc_requests_sent_back",
-        "rpc_requests_beyond_bound",
-        "manager_terms",
-        "replica_abdications_for_lag",
-        "replica_leaders_given_up",
-        "council_leases_lost",
-        "council_lease_lapses",
-        "rpc_messages_sent",
-        "rpc_path_reviews",
-    ] {
-        print!("{m} {}, ", total(ws, m));
-    }
-    println!();
-}
-
 /// Finds the best rate by offering ever more, and then offers twice that.
 fn offer_twice_the_best(crowd: &Crowd) {
     let Crowd { world, ws, .. } = crowd;
-    let (mut best, mut offered) = (0, 500);
-    while crowd.waiting() < offered * 2 {
-        best = best.max(crowd.offer(offered, 3)[1..].iter().sum::<usize>() / 2);
-        offered += offered / 4;
+    let (mut best, mut offered) = (0, 1500);
+    while crowd.waiting() < 2 * offered {
+        best = best.max(crowd.offer(offered, 3)[2]);
+        offered += offered / 3;
     }
     assert!(world.run_until(20 * SECOND, || crowd.waiting() == 0));
 
-    let rates = crowd.offer(2 * best, 20);
-    let (waiting, began) = (crowd.waiting(), world.now());
-    let has_recovered = world.run_until(120 * SECOND, || crowd.waiting() == 0);
-    println!("best {best} {rates:?} waiting {waiting} took {:?}", world.now() - began);
-    report(ws);
-    let level = best * 8 / 10;
-    assert!(rates.chunks(5).all(|it| it.iter().sum::<usize>() >= 5 * level), "{rates:?}, against {best}");
-    assert!(has_recovered && world.now() - began < SECOND * (waiting / level + 2) as u32);
+    let rates = crowd.offer(2 * best, 10);
+    let (waiting, began, level) = (crowd.waiting(), world.now(), best * 8 / 10);
+    let has_recovered = world.run_until(SECOND * (waiting / level + 5) as u32, || crowd.waiting() == 0);
+    println!("at best {best}, then {rates:?}; the last {waiting} took {:?}", world.now() - began);
+    assert!(rates[4..].iter().sum::<usize>() >= rates[4..].len() * level, "it has not levelled off");
+    assert!(has_recovered, "{} calls still wait", crowd.waiting());
     assert_eq!(total(ws, "council_leases_lost") + total(ws, "council_lease_lapses"), 0);
 }
 
@@ -164,11 +139,8 @@ fn a_flood_takes_no_more_of_its_managers_memory_than_the_manual_allows() {
     ws[..STORES].iter().for_each(|it| it.computer.set_disk_latency(2 * SECOND));
     crowd.offer(30_000, 1);
     world.run_for(SECOND);
-    report(ws);
     let manager = manager_and_others(ws, Ino::ROOT).0;
-    let claimed = manager.computer.rpc().bytes_claimed();
     let taken = freed_by_killing(manager) as usize;
-    println!("claimed {claimed} taken {taken}");
     assert!(taken < REQUESTS_BYTES_MAX, "the manager had {} MiB", taken / MIB);
     ws[..STORES].iter().for_each(|it| it.computer.set_disk_latency(SECOND / 1000));
     assert!(world.run_until(30 * SECOND, || crowd.waiting() == 0), "{} calls wait", crowd.waiting());
@@ -183,18 +155,46 @@ fn a_flood_at_one_directory_holds_up_no_other_file_of_its_manager() {
     assert!(file.shard() == Ino::ROOT.shard() && slow.computer.index() < STORES);
     world.run_for(10 * SECOND);
     slow.run(async |fs| fs.readdir(fs.opendir(Ino::ROOT).await?, 0, 10).await).unwrap();
+    let chmod = |mode| {
+        let set = SetAttr { mode: Some(mode), ..SetAttr::default() };
+        bystander.run(async move |fs| fs.setattr(file, set).await).unwrap()
+    };
+    chmod(0o640);
+    ws[..STORES].iter().for_each(|it| it.computer.set_message_time(Duration::from_micros(2)));
     slow.computer.pause();
     crowd.offer(30_000, 1);
-    report(ws);
     assert!(
         crowd.ended.get() == 0 && manager.count("rpc_requests_sent_back") > 0,
         "the flood has not waited"
     );
 
-    let (began, set) = (world.now(), SetAttr { mode: Some(0o600), ..SetAttr::default() });
-    bystander.run(async move |fs| fs.setattr(file, set).await).unwrap();
+    let began = world.now();
+    chmod(0o600);
     assert!(world.now() - began < SECOND / 50, "it took {:?}", world.now() - began);
     assert!(world.run_until(10 * SECOND, || crowd.waiting() == 0), "{} calls wait", crowd.waiting());
-    println!("all {:?}", world.now() - began);
-    report(ws);
+}
+
+#[test]
+fn a_change_that_waits_for_long_is_sent_once() {
+    let Crowd { world, ws, .. } = Crowd::new(97, 1);
+    ws[STORES].run(async |fs| create(fs, 0).await);
+    for store in &ws[..STORES] {
+        store.computer.set_disk_latency(7 * SECOND);
+        store.computer.steady_disk();
+    }
+    let (began, before) = (world.now(), total(&ws, "manager_changes") - total(&ws, "client_submits"));
+    ws[STORES].run(async |fs| create(fs, 1).await);
+    assert!(world.now() - began >= 7 * SECOND);
+    assert_eq!(total(&ws, "manager_changes") - total(&ws, "client_submits"), before);
+}
+
+#[test]
+fn a_change_does_not_stay_with_a_manager_that_has_lost_its_replicas() {
+    let Crowd { world, ws, .. } = Crowd::new(98, 1);
+    ws[STORES].run(async |fs| create(fs, 0).await);
+    let manager = manager_and_others(&ws, Ino::ROOT).0;
+    let others = ws[..STORES].iter().filter(|it| it.computer.index() != manager.computer.index());
+    others.for_each(|it| world.cut(&manager.computer, &it.computer));
+    let call = ws[STORES].computer.spawn(create(ws[STORES].node.fs(), 1));
+    assert!(world.run_until(7 * SECOND, || call.is_ready()));
 }

@@ -5,7 +5,7 @@
 //! newcomer always finds room, as does a kind of request that the others are waiting for.
 //!
 //! A request that waits at a gate takes far less than one that is worked on, and has a seat. Seats are shared out in the same
-//! way. With none, it is refused, and waits at its sender. See journal/a-managers-bounds.md.
+//! way. With none, it is refused, and waits in its sender's [window](super::window). See journal/a-managers-bounds.md.
 
 use std::cell::RefCell;
 use std::collections::btree_map::Entry;
@@ -43,7 +43,8 @@ type Kind = (Method, u8);
 enum Gate {
     Kind(Kind),
     Subject(Kind, u64),
-    Sender(Kind, SocketAddr),
+    /// With `None` it is always open.
+    Sender(Kind, Option<SocketAddr>),
 }
 
 /// How one bound is shared out.
@@ -69,6 +70,7 @@ impl Shares {
         let (held, for_kind) = (self.held(gate), 2 * self.bytes_max.saturating_sub(self.in_use));
         let limit = match gate {
             Gate::Kind(_) => for_kind,
+            Gate::Sender(_, None) => usize::MAX,
             Gate::Subject(kind, _) | Gate::Sender(kind, _) => {
                 for_kind.saturating_sub(self.held(Gate::Kind(kind)))
             }
@@ -94,10 +96,18 @@ impl Shares {
 
 /// A request's way through the gates.
 #[derive(Clone, Copy)]
-pub(super) struct Passage {
+struct Passage {
     gates: [Gate; 3],
     passed: usize,
     bytes: usize,
+}
+
+impl Passage {
+    fn new(sender: Option<SocketAddr>, method: Method, Claim { kind, subject, bytes }: Claim) -> Passage {
+        let kind = (method, kind);
+        let gates = [Gate::Sender(kind, sender), Gate::Subject(kind, subject), Gate::Kind(kind)];
+        Passage { gates, passed: 0, bytes }
+    }
 }
 
 struct Waiter {
@@ -127,23 +137,47 @@ pub(super) struct Place(Admission, Passage);
 
 pub(super) enum Admitted {
     Now(Place),
-    Later(Admission, oneshot::Receiver<Passage>),
+    Later(Seat),
 }
+
+pub(super) struct Seat(Admission, oneshot::Receiver<Passage>);
 
 impl Admitted {
     pub async fn place(self) -> Place {
         match self {
             Admitted::Now(place) => place,
-            Admitted::Later(admission, turn) => Place(admission, turn.await.expect("it keeps its waiters")),
+            Admitted::Later(mut seat) => {
+                Place(seat.0.clone(), (&mut seat.1).await.expect("it keeps its waiters"))
+            }
+        }
+    }
+}
+
+impl Drop for Seat {
+    fn drop(&mut self) {
+        if let Ok(Some(unused)) = self.1.try_recv() {
+            drop(Place(self.0.clone(), unused));
         }
     }
 }
 
 impl Admission {
-    pub fn new(host: &Host) -> Admission {
-        let (work, seats) = (Shares::new(WORK_BYTES_MAX), Shares::new(SEATS_BYTES_MAX));
+    pub fn of_requests(host: &Host) -> Admission {
+        Admission::new(host, WORK_BYTES_MAX, SEATS_BYTES_MAX)
+    }
+
+    pub fn of_own_calls(host: &Host, bound: usize) -> Admission {
+        Admission::new(host, bound, 0)
+    }
+
+    fn new(host: &Host, work_bytes_max: usize, seats_bytes_max: usize) -> Admission {
+        let (work, seats) = (Shares::new(work_bytes_max), Shares::new(seats_bytes_max));
         let state = State { work, seats, lines: BTreeMap::new(), is_watched: false };
         Admission(Rc::new((host.clone(), state.into())))
+    }
+
+    pub fn set_bound(&self, bound: usize) {
+        self.0.1.borrow_mut().work.bytes_max = bound;
     }
 
     pub fn bytes_in_use(&self) -> usize {
@@ -159,25 +193,37 @@ impl Admission {
         claim: Claim,
         seat_bytes: usize,
     ) -> Result<Admitted, Refusal> {
-        let (host, mut state, kind) = (&self.0.0, self.0.1.borrow_mut(), (method, claim.kind));
-        let gates = [Gate::Sender(kind, sender), Gate::Subject(kind, claim.subject), Gate::Kind(kind)];
-        let passage = Passage { gates, passed: 0, bytes: claim.bytes + seat_bytes };
-        if gates.iter().all(|&gate| state.may_pass(gate, passage.bytes)) {
-            gates.iter().for_each(|&gate| state.work.take(gate, passage.bytes));
-            return Ok(Admitted::Now(Place(self.clone(), Passage { passed: gates.len(), ..passage })));
+        let passage = Passage::new(Some(sender), method, Claim { bytes: claim.bytes + seat_bytes, ..claim });
+        if let Some(place) = self.pass_at_once(passage) {
+            return Ok(Admitted::Now(place));
         }
-        if !gates.iter().all(|&gate| state.seats.is_open(gate, seat_bytes)) {
-            host.meters().add("rpc_requests_sent_back", 1);
-            return Err(Refusal::Overloaded);
-        }
-        host.meters().add("rpc_requests_seated", 1);
-        gates.iter().for_each(|&gate| state.seats.take(gate, seat_bytes));
-        let (admit, turn) = oneshot::channel();
+        let has_seat = passage.gates.iter().all(|&gate| self.0.1.borrow().seats.is_open(gate, seat_bytes));
+        self.0.0.meters().add(if has_seat { "rpc_requests_seated" } else { "rpc_requests_sent_back" }, 1);
+        has_seat.then(|| self.seat(passage, seat_bytes)).ok_or(Refusal::Overloaded)
+    }
+
+    /// A node's own call needs no seat, since its caller has the memory already.
+    pub fn admit_own(&self, method: Method, claim: Claim) -> Admitted {
+        let passage = Passage::new(None, method, claim);
+        self.pass_at_once(passage).map_or_else(|| self.seat(passage, 0), Admitted::Now)
+    }
+
+    fn pass_at_once(&self, passage @ Passage { gates, bytes, .. }: Passage) -> Option<Place> {
+        let mut state = self.0.1.borrow_mut();
+        gates.iter().all(|&gate| state.may_pass(gate, bytes)).then(|| {
+            gates.iter().for_each(|&gate| state.work.take(gate, bytes));
+            Place(self.clone(), Passage { passed: gates.len(), ..passage })
+        })
+    }
+
+    fn seat(&self, passage: Passage, seat_bytes: usize) -> Admitted {
+        let (host, mut state, (admit, turn)) = (&self.0.0, self.0.1.borrow_mut(), oneshot::channel());
+        passage.gates.iter().for_each(|&gate| state.seats.take(gate, seat_bytes));
         state.advance(Waiter { passage, seat_bytes, admit }, host.now());
         if !std::mem::replace(&mut state.is_watched, true) {
             host.spawn(self.clone().relieve_standstills());
         }
-        Ok(Admitted::Later(self.clone(), turn))
+        Admitted::Later(Seat(self.clone(), turn))
     }
 
     /// Kinds keep apart the requests that usually wait for each other, but a recall can wait for almost any call of its holder's
@@ -225,7 +271,9 @@ impl State {
 
     fn let_in(&mut self, Waiter { passage, seat_bytes, admit }: Waiter) {
         passage.gates.iter().for_each(|&gate| self.seats.give_back(gate, seat_bytes));
-        let _node_may_have_crashed = admit.send(passage);
+        if admit.send(passage).is_err() {
+            passage.gates[..passage.passed].iter().for_each(|&gate| self.work.give_back(gate, passage.bytes));
+        }
     }
 
     fn pop_if(&mut self, gate: Gate, may_go: impl Fn(&Shares, &Waiter) -> bool) -> Option<Waiter> {

@@ -47,7 +47,7 @@ pub(super) struct Server {
 impl Server {
     pub fn new(host: &Host) -> Server {
         let (handlers, serving, in_hand, stopped) = Default::default();
-        Server { handlers, serving, admission: Admission::new(host), in_hand, stopped }
+        Server { handlers, serving, admission: Admission::of_requests(host), in_hand, stopped }
     }
 
     pub fn has(&self, caller: SocketAddr, call: u64) -> bool {

@@ -20,7 +20,7 @@ use larkfs_base::{Instant, NodeId};
 
 use super::wire::Kind;
 use super::{CallError, Outcome, Peer, Rpc};
-use crate::Signal;
+use crate::{Class, Signal};
 
 const PROBE_INTERVAL_MIN: Duration = Duration::from_millis(70);
 const PROBE_INTERVAL_MAX: Duration = Duration::from_millis(500);
@@ -173,7 +173,7 @@ impl Rpc {
         &self,
         node: NodeId,
         address: SocketAddr,
-        has_body: bool,
+        (class, has_body): (Class, bool),
         reply: impl Future<Output = Outcome>,
     ) -> Outcome {
         let mut reply = pin!(reply);
@@ -184,13 +184,23 @@ impl Rpc {
         let (began, mut is_in_doubt) = (host.now(), silences.is_in_doubt(address));
         // A body is not asked after until it has taken half as long again as bodies have of late.
         let head_start = silences.delivery_time.get() * if has_body { 3 } else { 0 };
-        let mut review_after = self.call_patience() + head_start;
+        let (mut review_after, mut looked) = (self.call_patience() + head_start, began);
         loop {
             let waited = host.now() - began + head_start;
             let pause = if is_in_doubt { silences.interval() } else { silences.rest(waited) };
-            if let Ok(outcome) = host.timeout(pause, &mut reply).await {
+            if let Ok(outcome) = host.until(looked + pause, &mut reply).await {
                 return outcome;
             }
+            // The reply to another call is as good as an echo, and shows that the control connections work.
+            let is_control = class == Class::Control;
+            let replied = silences.last_reply(address).map(|it| it.at);
+            if let Some(at) =
+                replied.filter(|&at| at > looked && is_control && !silences.is_in_doubt(address))
+            {
+                (looked, is_in_doubt) = (at, false);
+                continue;
+            }
+            looked = host.now();
             is_in_doubt = silences.is_in_doubt(address);
             self.probe(node, address);
             if silences.is_silent(address) {

@@ -1,12 +1,11 @@
-//! What each request [claims](Claim) of its node's memory.
+//! What each request [claims](Claim) of its manager's memory, and of its sender's window. The manager adds the bytes.
 //!
 //! Each kind of request always finds some room. So those that others wait for, such as the commit that a recall needs, are of
 //! another kind than their waiters.
 
 use larkfs_host::rpc::Claim;
-use larkfs_meta::{Ask, Change, Marking, Purpose, Query, Submit};
 
-use crate::Manager;
+use crate::{Change, Marking, Purpose, Query};
 
 enum Kind {
     /// It waits for no other node.
@@ -25,7 +24,7 @@ enum Kind {
     Lock,
 }
 
-pub(crate) fn of_query(Ask { query, .. }: &Ask) -> Claim {
+pub fn of_query(query: &Query) -> Claim {
     let kind = match query {
         Query::Inode { purpose: Purpose::Map, .. } => Kind::Read,
         Query::Inode { purpose: Purpose::Write(_), .. } => Kind::Write,
@@ -36,11 +35,11 @@ pub(crate) fn of_query(Ask { query, .. }: &Ask) -> Claim {
         Query::MoveTurn(_) => Kind::Change,
         _ => Kind::Look,
     };
-    Claim { kind: kind as u8, subject: query.subject().0, bytes: size_of_future(Manager::answer_query) }
+    Claim { kind: kind as u8, subject: query.subject().0, bytes: 0 }
 }
 
-pub(crate) fn of_change(submit: &Submit) -> Claim {
-    let (kind, subject) = match submit.change {
+pub fn of_change(change: Option<&Change>) -> Claim {
+    let (kind, subject) = match change {
         Some(Change::Commit { ino, skips_wait: false, .. }) => (Kind::Save, Some(ino)),
         Some(Change::Lock { ino, .. }) => (Kind::Lock, Some(ino)),
         Some(
@@ -64,10 +63,5 @@ pub(crate) fn of_change(submit: &Submit) -> Claim {
         ) => (Kind::Change, Some(ino)),
     };
     let subject = subject.map_or(0, |ino| ino.0);
-    Claim { kind: kind as u8, subject, bytes: size_of_future(Manager::answer_change) }
-}
-
-/// These two handlers put most of their state in a box, which only a first try needs.
-fn size_of_future<A, B, C, D, F: Future>(_: impl Fn(A, B, C, D) -> F) -> usize {
-    size_of::<F>()
+    Claim { kind: kind as u8, subject, bytes: 0 }
 }
