@@ -1,6 +1,6 @@
 # N690 and N691: a long queue at one file was never answered, and took gigabytes
 
-Found by an independent run of 600 nodes with uneven traffic. **The standstill and the size of a request are cured. The crowd is still slow, and a manager still bounds its requests only by count, so both stay open.**
+Found by an independent run of 600 nodes with uneven traffic. This file has the first two cures. **The rest of the standstill, and N691, are in [a manager's bounds](../a-managers-bounds.md),** with the tests `overload.rs` and `calls.rs`.
 
 **How it showed.** 400 machines appended to one log, and took turns at one lock. Both stood still until the jobs were killed. Their manager took 3.9 GiB, and healthy nodes lost their leases.
 
@@ -14,7 +14,7 @@ Found by an independent run of 600 nodes with uneven traffic. **The standstill a
 |---|---|
 | Keep every copy waiting, and not only the latest. | Each takes memory, and nobody hears it. |
 | Have the client wait longer. | That only moves the edge, and a client of 40c8c4e3 would still fall over it. |
-| Have the client ask whether its call is in hand, and go on listening. | It is the whole cure, also for requests that queue at no file. It needs a new message, and is still to be built. |
+| Have the client ask whether its call is in hand, and go on listening. | It is the whole cure, also for requests that queue at no file. It needs a new message, and came later. |
 
 | In the simulator: 60 machines, disks of 150 ms, two calls each | Before | After |
 |---|---|---|
@@ -27,7 +27,7 @@ On 32 real nodes that append to 40 logs, the largest node now takes 172 MiB, whe
 
 **Tests.** `crowds.rs` among the client's tests, and a unit test of who shares an answer. An assertion holds the wrapper of each request to 4 KiB.
 
-## What is left
+## What was left then
 The first two of these have since been cured, as [crowded-logs.md](../crowded-logs.md) tells.
 An independent study traced the rest on real nodes, on eight cores of one busy host, with one run for most figures.
 
@@ -65,5 +65,5 @@ The simulator's seeds missed all this because they have 3 to 13 nodes, count no 
 | Case | What it does now |
 |---|---|
 | `calls_cost_more_in_a_crowd.py append` | It is open: among 12 machines an append takes 9 recalls. |
-| `logs_stand_still.py` | It is open. In one run of a debug build, with its 96 nodes on three cores, the appends in each 5 s were 79, 3 and then almost none, and four nodes lost a lease. So a crowd that saturates its processors can still come to a standstill. That has not been traced. |
+| `logs_stand_still.py` | It is open. In one run of a debug build, with its 96 nodes on three cores, the appends in each 5 s were 79, 3 and then almost none, and four nodes lost a lease. So a crowd that saturates its processors can still come to a standstill. It was [traced later](../a-managers-bounds.md#tracing-the-standstill). |
 | `logs_fill_a_managers_memory.py` | It passes, with 121 MiB. |

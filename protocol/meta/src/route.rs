@@ -94,7 +94,9 @@ impl Router {
 impl Search<'_> {
     /// For a request of which programs can make any number. Each attempt then waits for a place in the shard's [`Window`].
     pub fn set_claim(&mut self, claim: Option<Claim>) {
-        self.claim = claim.filter(|_| self.router.view.map().allows(Level(9)));
+        let has_window =
+            self.router.view.map().allows(Level(9)) && !larkfs_base::planted("windows-stay-open");
+        self.claim = claim.filter(|_| has_window);
     }
 
     /// Sends `request(complaint)` once, to the likeliest node that has not just failed, after a pause
@@ -180,7 +182,7 @@ impl Search<'_> {
                 Some((replica, manager)) if view.rpc().is_silent(manager) => {
                     view.rpc().call_via(replica, manager, request, ANSWER_TIME_MAX).await
                 }
-                _ if view.map().allows(Level(9)) => {
+                _ if view.map().allows(Level(9)) && !larkfs_base::planted("late-calls-are-repeated") => {
                     let sent = Sent { router: self.router, shard: self.shard, target, is_current };
                     view.rpc().call_while_in_hand(target, request, ANSWER_TIME_MAX, &sent).await
                 }
