@@ -94,8 +94,8 @@ impl Crowd {
 fn offer_twice_the_best(crowd: &Crowd) {
     let Crowd { world, ws, .. } = crowd;
     let (mut best, mut offered) = (0, 1500);
-    while crowd.waiting() < 2 * offered {
-        best = best.max(crowd.offer(offered, 3)[2]);
+    while crowd.waiting() < 3 * offered / 2 {
+        best = best.max(crowd.offer(offered, 4)[1..].iter().sum::<usize>() / 3);
         offered += offered / 3;
     }
     assert!(world.run_until(20 * SECOND, || crowd.waiting() == 0));
