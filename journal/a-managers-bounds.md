@@ -39,10 +39,10 @@ No order of kinds is free of circles, since a recall can wait for almost any cal
 
 **The sender's window** (`host/rpc/window.rs`). The same gates bound a node's calls to each shard: up to 512 of a kind, and 384 for one file. A failure narrows it by a quarter, an answer after more than 3 s by one call, and a timely one widens it by half a call.
 
-**The order of tasks** (`host/backlog.rs`). It is unchanged until a run leaves tasks over. Then every fourth run begins with leases and Raft, and the files take turns. Tasks that give way are let through in the same order.
+**The order of tasks** (`host/backlog.rs`). It is unchanged until a run leaves tasks over. Then every fourth run, and one in each 50 ms, begins with leases and Raft, and the files take turns. Tasks that give way are let through in the same order.
 
 ## What failed
-The simulator's manager pays 200 µs for each message, and is offered twice its best rate by 30 machines.
+The simulator's manager pays 200 µs for each message, and is offered twice its best rate by 30 machines. All but the last row took that from a second or two, in which a burst of answers can exceed what the manager can carry.
 
 | Design | Best, calls a second | Then |
 |---|---|---|
@@ -50,7 +50,8 @@ The simulator's manager pays 200 µs for each message, and is offered twice its 
 | A window that narrows on failures | 1,513 | 1,050. The queue was over 4 s long, so a third of the messages were questions and probes. |
 | It narrows on late answers too, and a reply counts as an echo | 1,903 | 1,020. Tasks that have given way come back one by one, so Raft sent three proposals at a time. That was so before, too. |
 | Raft waits for the end of the run meanwhile | 2,408 | 1,950 |
-| It goes first in every fourth run | About 2,400 | 2,000 to 2,100 |
+| It goes first in every fourth run | About 2,400 | 2,000 to 2,100. In one seed of four a lease lapsed, since four runs took over a second. |
+| And at least every 50 ms | BEST | LEVEL |
 
 | Not built | Why |
 |---|---|

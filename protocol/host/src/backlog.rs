@@ -6,6 +6,9 @@
 
 use std::collections::btree_map::Entry;
 use std::collections::{BTreeMap, VecDeque};
+use std::time::Duration;
+
+use larkfs_base::Instant;
 
 /// What a task works for.
 #[derive(Debug, Clone, Copy, Default, PartialEq, Eq)]
@@ -26,18 +29,22 @@ pub(crate) struct Backlog<T> {
     /// The subjects of `requests`, in the order of their turns.
     turns: VecDeque<u64>,
     is_turn_of_requests: bool,
+    /// Since the urgent tasks last went first, and when that was.
     runs: usize,
+    urgent_turn_at: Instant,
     urgent_polls_left: usize,
 }
 
 /// In between, urgent tasks wait while any other is ready, so that Raft sends many proposals at once.
 const RUNS_PER_URGENT_TURN: usize = 4;
+/// On a slow machine, that many runs could outlast a lease.
+const URGENT_WAIT_MAX: Duration = Duration::from_millis(50);
 /// In one run. An urgent task that keeps waking itself must not stop all others.
 const URGENT_POLLS_MAX: usize = 256;
 
 impl<T> Default for Backlog<T> {
     fn default() -> Self {
-        let (urgent, ordinary, requests, turns) = Default::default();
+        let (urgent, ordinary, requests, turns, urgent_turn_at) = Default::default();
         Backlog {
             urgent,
             ordinary,
@@ -45,6 +52,7 @@ impl<T> Default for Backlog<T> {
             turns,
             is_turn_of_requests: false,
             runs: 0,
+            urgent_turn_at,
             urgent_polls_left: 0,
         }
     }
@@ -55,9 +63,11 @@ impl<T> Backlog<T> {
         self.urgent.is_empty() && self.ordinary.is_empty() && self.turns.is_empty()
     }
 
-    pub fn begin_run(&mut self) {
-        self.urgent_polls_left = if self.runs == 0 { URGENT_POLLS_MAX } else { 0 };
-        self.runs = (self.runs + 1) % RUNS_PER_URGENT_TURN;
+    pub fn begin_run(&mut self, now: Instant) {
+        (self.runs, self.urgent_polls_left) = (self.runs + 1, 0);
+        if self.runs >= RUNS_PER_URGENT_TURN || now - self.urgent_turn_at >= URGENT_WAIT_MAX {
+            (self.runs, self.urgent_turn_at, self.urgent_polls_left) = (0, now, URGENT_POLLS_MAX);
+        }
     }
 
     pub fn push(&mut self, task: T, standing: Standing) {
@@ -109,7 +119,7 @@ mod tests {
         backlog.push(20, Standing::Request(2));
         backlog.push(30, Standing::Ordinary);
         backlog.push(0, Standing::Urgent);
-        backlog.begin_run();
+        backlog.begin_run(Instant::default() + URGENT_WAIT_MAX);
         assert_eq!([backlog.pop(), backlog.pop()], [Some(0), Some(10)]);
         backlog.push(1, Standing::Urgent);
         assert_eq!(Vec::from_iter(std::iter::from_fn(|| backlog.pop())), [30, 20, 11, 12, 1]);

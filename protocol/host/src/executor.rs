@@ -118,7 +118,7 @@ impl Executor {
         let shared = &self.host.0;
         let began = shared.machine.now();
         shared.timers.fire(began);
-        shared.backlog.borrow_mut().begin_run();
+        shared.backlog.borrow_mut().begin_run(began);
         let has_time = |polls: &usize| {
             shared.account.in_this_run() < WORK_PER_RUN_MAX
                 && (polls % POLLS_PER_LOOK < POLLS_PER_LOOK - 1

@@ -93,12 +93,15 @@ impl Crowd {
 /// Finds the best rate by offering ever more, and then offers twice that.
 fn offer_twice_the_best(crowd: &Crowd) {
     let Crowd { world, ws, .. } = crowd;
-    let (mut best, mut offered) = (0, 1500);
-    while crowd.waiting() < 3 * offered / 2 {
-        best = best.max(crowd.offer(offered, 4)[1..].iter().sum::<usize>() / 3);
-        offered += offered / 3;
-    }
-    assert!(world.run_until(20 * SECOND, || crowd.waiting() == 0));
+    // Answers come in bursts, so each rate counts until its last call has ended.
+    let carried = |offered| {
+        let (began, before) = (world.now(), crowd.ended.get());
+        crowd.offer(offered, 4);
+        assert!(world.run_until(20 * SECOND, || crowd.waiting() == 0));
+        ((crowd.ended.get() - before) as f64 / (world.now() - began).as_secs_f64()) as usize
+    };
+    let best = [1500, 2000, 2500].map(carried).into_iter().max().unwrap();
+    assert!(best < 2400, "it has not been saturated");
 
     let rates = crowd.offer(2 * best, 10);
     let (waiting, began, level) = (crowd.waiting(), world.now(), best * 8 / 10);
