@@ -51,7 +51,7 @@ The simulator's manager pays 200 µs for each message, and is offered twice its 
 | It narrows on late answers too, and a reply counts as an echo | 1,903 | 1,020. Tasks that have given way come back one by one, so Raft sent three proposals at a time. That was so before, too. |
 | Raft waits for the end of the run meanwhile | 2,408 | 1,950 |
 | It goes first in every fourth run | About 2,400 | 2,000 to 2,100. In one seed of four a lease lapsed, since four runs took over a second. |
-| And at least every 50 ms | BEST | LEVEL |
+| And at least every 50 ms | 2,080 to 2,120 | 1,800 to 2,140 in six seeds, after a pause of a second or two at the start. No lease lapses. |
 
 | Not built | Why |
 |---|---|
