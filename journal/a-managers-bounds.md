@@ -61,7 +61,10 @@ The simulator's manager pays 200 µs for each message, and is offered twice its 
 | A second, ordinary thread for timers | The trial with nice 0 showed no gain. |
 | Trimming the heap while busy | A manager that had peaked at 80 MiB was back at 45 just after its crowd, and at 33 when quiet. Requests are now small enough for mimalloc, which gives pages back by itself. |
 
+With the last design but no window, the rate is 924 and then nothing. With no admission, a flood of 30,000 creations takes 160 MiB of its manager, against 31. If calls are sent again, one whose commit takes 7 s never ends.
+
 ## Costs
+- A plain call sends no further message. In a loop of `mknod` and `unlink` on four real nodes, `perf` puts under 0.5% of the nodes' time in the new functions. That misses what was inlined, and old and new were not timed side by side.
 - Bounds and windows begin at level 9. Before that a client stops listening, so its copy must meet its first try at once.
 - A crowded shard stays for 60 s, where a stand-in with a slow link stayed for 20, and a drain can wait as long.
 - About 2,000 waits for locks are in hand at one node, where 16,384 were. Beyond that they take turns, and a deadlock among them is found later.
