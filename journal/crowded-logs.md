@@ -96,7 +96,8 @@ Now the time counts only once the question has been answered, and begins again w
 But a synchronous append whose length cannot be seen keeps the token for its next piece, and two of those hung (N314's test).
 
 ## What is left
-- **Appends that need the Write token go one machine at a time:** those with `RWF_APPEND`, and those through the page cache. They make 50 to 65 a second in the simulator, and each costs a notice for every opener.
+- **Appends that need the Write token go one machine at a time (N910):** those with `RWF_APPEND`, and those through the page cache. They make 50 to 65 a second in the simulator, and each costs a notice for every opener.
+  Not tried: looking at the call before asking for the token, when the file is busy, so that `RWF_APPEND` could do with the Append token.
 - **A mark rewrites the file's list of marks.** Among 400 machines an append sends 33 KB in the simulator, against 4 among 20. Reading that list was about a twentieth of the manager's time among 100, so one row for each mark was not built.
 - **A lone appender beside 400 idle openers** still sends 400 notices for each save. Their kernels need the size, for their next append's position.
 - **A line of writers that leave the size as it is** can still make a notice run out of time.

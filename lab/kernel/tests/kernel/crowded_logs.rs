@@ -164,25 +164,31 @@ fn costs(machines: usize, habit: Habit) -> ([f64; 3], f64) {
     (costs, rate)
 }
 
-fn assert_cost_is_level(habit: Habit) {
-    let ((among_few, _), (among_many, rate)) = (costs(20, habit), costs(200, habit));
+fn assert_cost_is_level(habit: Habit, few: usize) {
+    let ((among_few, _), (among_many, rate)) = (costs(few, habit), costs(10 * few, habit));
     assert!(among_few.iter().zip(among_many).all(|(few, many)| many < 2.0 * few), "the cost has doubled");
     assert!(rate >= 500.0, "the appends are not served in batches");
 }
 
 #[test]
 fn an_append_between_open_and_close_costs_no_more_in_a_crowd() {
-    assert_cost_is_level(Habit::Reopens);
+    assert_cost_is_level(Habit::Reopens, 20);
 }
 
 #[test]
 fn nor_does_one_with_fsync() {
-    assert_cost_is_level(Habit::Syncs);
+    assert_cost_is_level(Habit::Syncs, 20);
 }
 
 #[test]
 fn nor_does_one_with_o_sync() {
-    assert_cost_is_level(Habit::OSync);
+    assert_cost_is_level(Habit::OSync, 20);
+}
+
+#[larkfs_bugs::open(N910, "the cost has doubled")]
+#[test]
+fn nor_does_one_with_rwf_append() {
+    assert_cost_is_level(Habit::RwfAppend, 4);
 }
 
 #[test]
