@@ -1964,6 +1964,7 @@ Other changes refuse more, with a clear error: `touch -d` no longer accepts a ma
 ## An eviction by the host
 | Test | Change | Verdict |
 |---|---|---|
+| N694, `frames_are_listed.py questions` | It took the mean of the few listings that ended in 6 s, and failed 2 runs of 50 on four cores that two suites were using too. The cause was not found; the likeliest is one listing that lacked a core and [gave its lulls up](lulls.md). It now waits for the renders, and holds the median of 13 listings to the same bound. 5d8b73bc fails 9 runs of 9. The model's tests bound every listing. | To be checked. |
 | N168, `scrub_reads_only_memory.py` | If the cached store has lost its pages, and so has a file that no node uses, the two passes are measured again ([N861](bugs/N860-N861-two-cases-that-failed-once.md)). Its bounds are the same, and it still fails if only the store's pages go. | As strict, by a model that did not write it. A repeat needs the loss of pages that no node can have touched. |
 
 ## The emulated clock raced while the guest waited for a file

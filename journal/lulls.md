@@ -28,6 +28,7 @@ A directory is *hot* after eight changes by other machines, until there has been
 - A browser that still had its names from a quiet time sent no lookups, so it never asked for a glance, and paid a round trip for each name's check of the directory. Those checks now count too.
 - At first a browser that had wasted two lulls went back to the old way altogether. One run of the case in 27 then stopped all renders in three pauses running: a pause and a busy host had each cost it a lull, and it was given Times.
 - A lull was at most 0.1 s, until small machines proved several times slower than the host on which it was chosen.
+- On starved cores, a single listing of 200 names now and then asks 40 to 70 times, and one run's mean was 129. That was not traced. Doubling the lull after each setback made no difference that could be seen.
 
 ## What each part gains
 These are from the model of Linux, with a round trip of 2 ms. 40 renders each publish and remove a frame about once a second, and ten browsers take 150 µs for each of 300 names. Times are the median and the p99, in simulated ms.

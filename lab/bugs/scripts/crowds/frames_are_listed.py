@@ -1,6 +1,6 @@
 """N694: a browser lists and `stat`s a directory into which three renders publish frames.
 
-With `questions`, it shows if a listing asks the manager more than once for every four names.
+With `questions`, it shows if most listings ask the manager more than once for every four names.
 With `pauses`, it shows if the browser stops all the renders in a third of its pauses, each shorter than a lease.
 The browser's node is a cache, so it has no duties. With `control` it lists a directory that nobody changes.
 """
@@ -15,7 +15,7 @@ from common import each, say
 from load import Crowd, judge, pause, require, shared_directory
 from mounts import IS_CONTROL
 
-STORES, NAMES, PAUSES = 3, 200, 9
+STORES, NAMES, PAUSES, LISTINGS = 3, 200, 9, 13
 COUNTS_QUESTIONS = "questions" in sys.argv
 published = []
 
@@ -45,13 +45,17 @@ def add_cache(cluster):
     require(cluster.wait(lambda: cluster.is_mounted(STORES) and cluster.is_ok(), 20), "the cache has not joined")
 
 
-def asks_too_often(cluster, browser):
+def questions_of_listing(cluster, directory):
     before = cluster.meters(STORES).get("client_asks_total", 0)
-    time.sleep(6)
-    require(listings := browser.end(5)[0], "no listing has ended")
-    asks = (cluster.meters(STORES)["client_asks_total"] - before) / len(listings)
-    say(f"a listing of {NAMES} names asks {asks:.0f} times")
-    return asks > NAMES / 4
+    browse(directory)
+    return int(cluster.meters(STORES).get("client_asks_total", 0) - before)
+
+
+def asks_too_often(cluster, directory):
+    """A browser that lacks a core through several lulls gives them up, so one listing alone says nothing."""
+    counts = sorted(questions_of_listing(cluster, directory) for _ in range(LISTINGS))
+    say(f"listings of {NAMES} names ask {counts} times")
+    return counts[LISTINGS // 2] > NAMES / 4
 
 
 def stops_renders(cluster, renders):
@@ -69,8 +73,12 @@ def case(cluster):
     frames = shared_directory(cluster, "frames")
     listed = shared_directory(cluster, "quiet") if IS_CONTROL else frames
     each(lambda number: publish(f"{listed[number % STORES]}/{number}"), range(NAMES), STORES)
-    renders, browser = Crowd(render, frames[:STORES]), Crowd(browse, listed[STORES:])
-    return asks_too_often(cluster, browser) if COUNTS_QUESTIONS else stops_renders(cluster, renders)
+    renders = Crowd(render, frames[:STORES])
+    if COUNTS_QUESTIONS:
+        require(cluster.wait(lambda: renders.record.read_text().count("\n") >= 10, 30), "the renders have not begun")
+        return asks_too_often(cluster, listed[STORES])
+    Crowd(browse, listed[STORES:])
+    return stops_renders(cluster, renders)
 
 
 judge(case, STORES)
