@@ -1961,6 +1961,13 @@ Other changes refuse more, with a clear error: `touch -d` no longer accepts a ma
 |---|---|---|
 | `elections_die_down_although_all_connections_stay_slow` | It allowed six elections with seed 16, and counted seven after N696's fix, which changes what the stores send meanwhile. Seeds 10 to 39 give 2 to 9 with that fix and without it. Their means are 5.3 and 5.2, and nine and five of them are over six. The limit is still six, for the mean of those 30 seeds. With a patience that never doubles, they give 12 to 28, and it fails. | To be checked. |
 
+## Turns at a file
+| Test | Change | Verdict |
+|---|---|---|
+| `save_in_place_is_sliced.py` | It judges the median of seven paced saves by a limit of two tokens, instead of the mean by three. | To be checked. |
+| `readers_wait_for_an_emptied_file_to_be_whole` | A save that sets its size first has a test of its own, which allows a second token and half-written reads, since N962's fix undid that part. | To be checked. |
+| `no_reader_passes_a_writer_that_waits_for_a_slow_crowd` | Its holders are paused too. With delays alone it passed without its fix. | To be checked. |
+
 ## An eviction by the host
 | Test | Change | Verdict |
 |---|---|---|

@@ -11,11 +11,10 @@
 | The turn | It ends when the program saves, unlocks or closes, rests, or has kept readers for 1 s. | An endless writer must not shut readers out. |
 | A long turn | 2.25 s, in the first 10 s of a save that has written less than twice what it replaces. | Such a save will end, and half of it is of no use to a render. With a dead writer's lease that is still under the 5 s of P17. |
 | Rest | Each write earns 1 ms for a KB, or 8 ms in such a save, up to 0.5 s ahead. So do the bytes that it replaces, and twice the wait for its token. | A starved thread rests too, and it may do so before its first write. A cut after a longer rest costs less than the rest did. |
-| No credit | Appends, synchronous writes, and writes of under 512 bytes that replace nothing. | Logs and databases are whole at each call. |
+| No credit | Appends, synchronous writes, and writes of under 512 bytes at the end of a file, except in such a save. | Logs and databases are whole at each call. |
 | Rivals | A writer has no turn for 2 s after another writer has recalled it. | That one may read before each write, and would make one change for each turn. |
 | The share | Readers then keep the file for a quarter of their wait, up to 250 ms, while they keep filling pages. | Otherwise each would get one fill for a turn. |
 | Together | The reader that has recalled the writer lets all waiting readers pass (`manager/handover.rs`). | With writers between them in line, each sat out a turn of its own. |
-| First fills | A recall goes round a reader's fill after 5 ms, unless that has waited for a writer (`vfs/fills.rs`). | Among 400 readers one fill is always slow. |
 | Progress | Readers pass a waiting writer after 400 ms without any answer, and no longer 400 ms after its recalls began. | A crowd is slow without being stuck. |
 | An emptying | It keeps readers out for up to 1 s while openers learn the size, instead of 30 ms. | They found the file empty, and were recalled again. |
 
@@ -52,7 +51,6 @@ Beside 12 readers, `cp`, a header that is patched last, and stores with `msync` 
 | The turn | The "before" column, which has no other part either. Three tests of `saves_in_place` fail. |
 | The share | Reading 4 MiB beside an endless writer takes more than one turn. |
 | Serving together | A reader beside five writers waited for over 2 s. That was before the rule for rivals, which covers much the same. |
-| Going round first fills | A save beside one reader with a slow link takes 263 ms, against 37. |
 | Counting progress | A reader passes a writer whose seven holders answer 80 ms apart. |
 | The emptying's patience | A reader finds the file empty if an opener is 84 ms away. |
 
@@ -84,7 +82,8 @@ Keeping the rule for `open`, and passing only the loads of mappings that exist, 
 
 ## Wrong guesses
 - I took the limit of a turn to bound a reader's wait. But a new manager's recall began a second turn, so a reader waited for over 5 s through a failover. A writer now has no turn under a new manager until 6 s after its last one began.
-- I let a lengthening amid a save stay out of line, taking it to be as safe as a `fallocate`. It is not ([N961, N962](bugs/N950-N961-N962-what-turns-broke.md)).
+- I let a lengthening amid a save stay out of line, taking it to be as safe as a `fallocate`. It is not ([N961, N962](bugs/N950-N953-N954-N961-N962-what-turns-broke.md)).
+- A recall went round a reader's first fill after 5 ms, since among 400 readers one fill is always slow. Beside one reader with a slow link, that took a save from 263 ms to 37. But reads that would have got the whole old scene got the new one, cut short (N953), so it has gone. The figures of real nodes above were taken with it, and the model's first table is the same without.
 - I took 1 MB a second for the slowest save. A test's save of 1 MiB in 4 s was cut 47 times, so a save that will end may now be eight times slower.
 - At first every call earned credit, and an unbuffered log kept its follower waiting for a second. An existing test found that.
 
@@ -93,4 +92,5 @@ Keeping the rule for `open`, and passing only the loads of mappings that exist, 
 - A reader that is halfway through the file when a save begins gets parts of both versions, as on a local disk.
 - A shell's `>` closes a descriptor after the emptying, which saves. Readers can then find the file empty, and the save takes two tokens. So it is for one that sets the file's size, or whose machine gives up a lock or moves a directory meanwhile.
 - A writer elsewhere that is in line behind readers has its inode's lock meanwhile, so its kernel cannot take the size of a commit. A turn is shorter than the 3 s after which a notice is given up (K52), but a turn and a failover together are not. That is reasoned, and has not been seen.
+- A save's first recall waits up to 250 ms for a reader's fill.
 - Two machines that write at once still take turns of 5 ms.

@@ -496,7 +496,7 @@ The *first audit of the code* is the [hostile reading of `d214d2e`](../open-bugs
 - [N696](N696-status-is-degraded-under-load.md): Status says `degraded` under plain load.
 - [N694](N694-listing-a-busy-directory.md): Listing a busy directory was slow, and held its writers up.
 - [N696](N696-status-is-degraded-under-load.md): Status says `degraded` under plain load.
-- [N950, N961, N962](N950-N961-N962-what-turns-broke.md): A second turn after a failover, and a lengthening that kept its token.
+- [N950, N953, N954, N961, N962](N950-N953-N954-N961-N962-what-turns-broke.md): What writers' turns broke before they were released.
 - [N700](N700-children-count-as-mappings.md): A reader's children hold up a later save.
 - [N702, N834](N702-N834-a-write-walked-all-handles.md): Each cached write walked all open handles.
 - [N730](N730-the-last-release-could-not-be-upgraded.md): The last release could not be upgraded.

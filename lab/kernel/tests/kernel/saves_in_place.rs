@@ -341,19 +341,35 @@ fn a_save_that_outlasts_a_turn_is_cut_once_for_each() {
     }
 }
 
+/// N953.
 #[test]
-fn a_writer_does_not_wait_for_a_slow_fill() {
-    let studio = Studio::new(1);
-    let (path, reader) = (studio.new_scene(SCENE_BYTES), &studio.readers()[0]);
+fn a_read_whose_pages_are_on_their_way_gets_the_whole_old_scene() {
+    let (studio, bytes) = (Studio::new(1), 7 * PAGE + 1);
+    let (path, reader) = (studio.new_scene(bytes), &studio.readers()[0]);
     let file = reader.open(path);
     studio.world.run_for(Duration::from_millis(100));
-    reader.computer.set_link_rate(Some(20_000_000));
-    let read = start(reader, async move { file.read(0, SCENE_BYTES).await.unwrap() });
-    studio.world.run_for(Duration::from_millis(10));
-    let began = studio.world.now();
-    studio.saver().overwrite(path, [2]);
-    assert!(studio.world.now() - began < Duration::from_millis(100));
+    reader.computer.set_link_rate(Some(5_000_000));
+    let read = start(reader, async move { file.read(0, bytes).await.unwrap() });
+    studio.world.run_for(Duration::from_millis(1));
+    studio.saver().save(path, vec![2; bytes + PAGE]);
     assert!(studio.world.run_until(CALL_TIME_MAX, || read.0.borrow().is_some()));
+    assert!(read.0.take() == Some(vec![1; bytes]));
+}
+
+/// N954.
+#[test]
+fn a_log_that_has_replaced_a_long_one_soon_keeps_no_reader_waiting() {
+    let studio = Studio::new(1);
+    let (path, host) = (studio.new_scene(8 * MIB), studio.saver().computer.host());
+    start_as(studio.saver(), 0, async move |it| {
+        let file = it.open(path, OpenFlags { truncate: true, ..flags(AccessMode::WriteOnly) }).await.unwrap();
+        for offset in (0..).step_by(80) {
+            file.write(offset, vec![2; 80]).await.unwrap();
+            host.sleep(Duration::from_micros(500)).await;
+        }
+    });
+    studio.world.run_for(Duration::from_secs(11));
+    assert!(studio.time_to_read(path) < Duration::from_millis(100));
 }
 
 /// P17.

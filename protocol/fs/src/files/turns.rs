@@ -19,7 +19,7 @@ const CREDIT_PER_BYTE: Duration = Duration::from_micros(1);
 const CREDIT_PER_CALL_MIN: Duration = Duration::from_millis(1);
 /// A save that will soon end may be so many times slower.
 const SLOWNESS_OF_SAVE_MAX: u32 = 8;
-/// Shorter writes that replace nothing are taken for the lines of a log, however fast they come.
+/// Shorter writes at a file's end are taken for the lines of a log, however fast they come, except in a save that will soon end.
 const LINE_BYTES_MAX: u64 = 512;
 /// The more a token has cost, the longer a rest it is worth sitting out to keep it.
 const CREDIT_PER_WAIT: u32 = 2;
@@ -92,9 +92,10 @@ impl Turns {
             let bytes = replaced.max(self.emptied_bytes.take());
             self.credit(credit_for(bytes), now, |save| save.replaced_bytes = bytes);
         }
-        let (bytes, save) = (edit.bytes() as u64, self.save.get());
-        let is_line = bytes < LINE_BYTES_MAX && replaced == 0 && !save.is_some_and(|it| it.is_replacing());
-        let slowness = if save.is_some_and(|it| it.will_end(now)) { SLOWNESS_OF_SAVE_MAX } else { 1 };
+        let bytes = edit.bytes() as u64;
+        let will_end = self.save.get().is_some_and(|it| it.will_end(now));
+        let is_line = bytes < LINE_BYTES_MAX && replaced == 0 && !will_end;
+        let slowness = if will_end { SLOWNESS_OF_SAVE_MAX } else { 1 };
         let credit =
             if is_line { Duration::ZERO } else { (credit_for(bytes) * slowness).max(CREDIT_PER_CALL_MIN) };
         self.credit(credit, now, |save| save.written_bytes += bytes);
@@ -152,10 +153,6 @@ impl Turns {
         self.share.update(|share| Share { ends_at, rests_at: now + READERS_REST_MAX, ..share });
     }
 
-    pub fn is_in_share(&self, now: Instant) -> bool {
-        self.share.get().ends_at > now
-    }
-
     pub fn begin_fill(&self) {
         self.share.update(|share| Share { fills: share.fills + 1, ..share });
     }
@@ -172,12 +169,9 @@ impl Turns {
 }
 
 impl Save {
-    fn is_replacing(&self) -> bool {
-        self.written_bytes < self.replaced_bytes.saturating_mul(SAVE_GROWTH_MAX)
-    }
-
     fn will_end(&self, now: Instant) -> bool {
-        self.is_replacing() && now - self.began < SAVE_TIME_MAX
+        self.written_bytes < self.replaced_bytes.saturating_mul(SAVE_GROWTH_MAX)
+            && now - self.began < SAVE_TIME_MAX
     }
 }
 
