@@ -348,7 +348,8 @@ fn a_read_whose_pages_are_on_their_way_gets_the_whole_old_scene() {
     let (path, reader) = (studio.new_scene(bytes), &studio.readers()[0]);
     let file = reader.open(path);
     studio.world.run_for(Duration::from_millis(100));
-    reader.computer.set_link_rate(Some(5_000_000));
+    let _has_asked_once = studio.saver().open(path);
+    studio.stations[..STORES].iter().for_each(|it| it.computer.set_disk_latency(Duration::from_millis(60)));
     let read = start(reader, async move { file.read(0, bytes).await.unwrap() });
     studio.world.run_for(Duration::from_millis(1));
     studio.saver().save(path, vec![2; bytes + PAGE]);
