@@ -41,7 +41,7 @@ Mapped pages now stay, but are read once more, from the node's cache or the stor
 Each purge of a file with mapped pages takes two short-lived processes for each GiB that has any. Before Linux 6.5 it takes one for each GiB of the file, and holds fills for 5 to 20 ms. Such a `close` after a stranger's kill now empties an unwritten file's cache once, and breaks its write lease (N483). No format changes.
 
 ## What is left
-- **Before Linux 6.5** there is no `cachestat`, so step 2 drops all ranges that have no filled page. It first holds fills until their readers stand still. A read that begins to fault pages in during that very drop can still lose input. To leave those ranges alone would bring N500 back, which takes much less.
+- **[N874](N874-a-kill-can-still-lose-direct-input.md):** before Linux 7.3, a killed write to a pinned page leaves it unfilled, and step 2 drops it. Before 6.5 there is no `cachestat`, so step 2 drops all ranges that have no filled page. It first holds fills until their readers stand still. A read that begins to fault pages in during that very drop can still lose input. To leave those ranges alone would bring N500 back, which takes much less.
 - All pages are dropped as before if the file cannot be opened, as under a write lease; if the node is not root; and before Linux 6.5 for a file of over 256 GiB.
 - A page that differs and is held for a second stays, if the file has had stores. So a killed write's bytes can stay in a page that a pipe holds.
 - **N811:** a thread dies by `execve` in a file's first write, and the descriptor stays open. To purge unwritten files too would cure it, but breaks idle holders' leases (N832), and stalls a node with thousands of open files (N834).

@@ -24,6 +24,7 @@ The *first audit of the code* is the [hostile reading of `d214d2e`](../open-bugs
 - [N852](N852-a-lost-region-failed-other-jobs.md): A lost region of Berkeley DB failed all jobs of its user on that machine.
 - [N851 and N853](N851-N853-bystanders-pay-for-looks.md): A halted lock slowed every program, and looks that waited in line failed them.
 - [N854, N855, N796, N797, N880](N854-N855-N796-N797-N880-whom-a-halt-reaches.md): A halt after a crash reached jobs that had lost nothing, and missed some that had. N880 is open.
+- [N972](N972-a-halt-bars-newer-files.md): A halt still bars files that were made after the crash. It is open.
 - [N800](N800-lmdbs-reader-went-back.md): After a crash, a reader of LMDB saw less than had been synced.
 - [L13](L13-zeroes-are-saved.md): Zeroes were saved after a `read` into a mapping, and over an append.
 - [L14](L14-dirty-pages-of-a-paused-node.md): A paused node's dirty pages stayed readable and writable.
@@ -492,6 +493,8 @@ The *first audit of the code* is the [hostile reading of `d214d2e`](../open-bugs
 - [N693, N695, N452](N693-N695-N452-a-save-in-place-is-sliced.md): Readers cut a save in place into slices of 5 ms.
 - [N694](N694-listing-a-busy-directory.md): Listing a busy directory is slow, and holds its writers up.
 - [N960](N960-guards-grew-without-end.md): Shared locks waited ever longer behind an exclusive waiter.
+- [N964](N964-a-lost-lock-fails-its-waiters.md): A holder's lost lock gives `EIO` to the waiters on its machine. It is open.
+- [N965](N965-a-waiter-with-a-timer-starves.md): A waiter with a fast timer never gets a place in the line. It is open.
 - [N940](N940-status-hid-standstills.md): Status said only `ok` while calls stood still for minutes.
 - [N696](N696-status-is-degraded-under-load.md): Status says `degraded` under plain load.
 - [N694](N694-listing-a-busy-directory.md): Listing a busy directory was slow, and held its writers up.
@@ -508,6 +511,9 @@ The *first audit of the code* is the [hostile reading of `d214d2e`](../open-bugs
 - [N723](N723-an-open-file-escapes-its-quota.md): After a restart, an open file escaped its quota.
 - [N723](N723-an-open-file-escapes-its-quota.md): After a restart, an open file escapes its quota.
 - [N812, N873](N812-N873-a-purge-dropped-pinned-pages.md): A purge dropped pages that a direct read had pinned.
+- [N874](N874-a-kill-can-still-lose-direct-input.md): On older kernels, a killed program can still lose another's direct input. It is open.
+- [N974](N974-a-store-saves-part-of-a-killed-write.md): A store saves one page of a killed write. It is open.
+- [N963](N963-a-restart-refuses-a-page.md): A restart gives `SIGBUS` for a page that never changed. It is open.
 - [N871, N872](N871-N872-the-bar-refused-needlessly.md): The bar refused calls that could have waited.
 - [N726](N726-a-copy-is-refused-after-a-stop.md): `copy_file_range` gives `EPERM` after a clean stop and start.
 - [N705](N705-an-exited-mover-kept-its-turn.md): Renames waited for programs that had exited.

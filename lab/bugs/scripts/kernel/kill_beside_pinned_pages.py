@@ -1,15 +1,20 @@
 """A job reads with `O_DIRECT` into a mapping of a file that it has written. While the pages are pinned, an unrelated
-program is killed with a request in the queue. The input must arrive. It comes from a mount whose node is paused."""
+program is killed with a request in the queue. The input must arrive. It comes from a mount whose node is paused.
+
+With `same_page` (N874), that request is a write to one of those pages. It shows before Linux 7.3, so 6.1 is emulated.
+"""
 
 import os
 import signal
+import sys
 from pathlib import Path
 
 from common import Cluster, say
 from kernel_cases import PAGE, contents, in_child, save
 from mounts import Program, judge
 
-SIZE = 16 * PAGE
+SIZE, IS_SAME_PAGE = 16 * PAGE, "same_page" in sys.argv
+ROOT = Path(__file__).resolve().parents[4]
 
 
 def pause(process: int) -> None:
@@ -21,11 +26,17 @@ def awaits_answer(process: int) -> bool:
     return Path(f"/proc/{process}/wchan").read_text().startswith(("request_wait_answer", "fuse"))
 
 
+def call_once_woken(mount: str) -> None:
+    file = IS_SAME_PAGE and os.open(f"{mount}/frames", os.O_RDWR)
+    os.kill(os.getpid(), signal.SIGSTOP)
+    os.pwrite(file, b"k", 100) if IS_SAME_PAGE else os.statvfs(mount)
+
+
 def case(cluster: Cluster) -> bool:
     (here, there, source), (node, _, sources_node) = cluster.mounts, (cluster.processes[it].pid for it in range(3))
     save(f"{source}/input", b"n" * SIZE)
     save(f"{here}/frames", b"o" * SIZE)
-    stranger = in_child(lambda: (os.kill(os.getpid(), signal.SIGSTOP), os.statvfs(here)))
+    stranger = in_child(lambda: call_once_woken(here))
     os.waitpid(stranger, os.WUNTRACED)
     job = Program()
     job(f"file = os.open('{here}/frames', os.O_RDWR); os.write(file, b'o'); pages = mmap.mmap(file, {SIZE})")
@@ -40,7 +51,11 @@ def case(cluster: Cluster) -> bool:
     os.kill(stranger, signal.SIGCONT)
     assert cluster.wait(lambda: awaits_answer(stranger)), "the stranger has sent no request"
     os.kill(stranger, signal.SIGKILL)
-    os.waitpid(stranger, 0)
+    if IS_SAME_PAGE:
+        # Its exit waits for the node, but it has given up its memory by then.
+        assert cluster.wait(lambda: "VmSize" not in Path(f"/proc/{stranger}/status").read_text()), "it has not died"
+    else:
+        os.waitpid(stranger, 0)
     os.kill(node, signal.SIGCONT)
     # A `close` waits for the purge.
     os.close(os.open(f"{here}/frames", os.O_RDWR))
@@ -53,4 +68,7 @@ def case(cluster: Cluster) -> bool:
     return (read, synced, arrived) != (SIZE, None, SIZE)
 
 
+if IS_SAME_PAGE and not os.uname().release.startswith("6.1."):
+    assert (ROOT / "target/tools/linux-6.1").exists(), "`scripts/setup tests` has not fetched Linux 6.1"
+    os.execl(ROOT / "scripts/on-kernel", "on-kernel", "6.1", sys.executable, *sys.argv)
 judge(case, 3)
