@@ -1941,25 +1941,39 @@ Other changes refuse more, with a clear error: `touch -d` no longer accepts a ma
 ## A writer is lent nothing
 | Test | Change | Verdict |
 |---|---|---|
-| `a_writer_keeps_no_priority_that_a_frozen_node_has_lent_it`, and the unit tests in `mount/streams.rs` | They demanded the loan that [N626](bugs/N626-N683-J31-a-loan-spoils-nice.md) has removed. `an_escort_raises_a_thread_of_the_node_and_never_the_writer` demands that the writer has no loan after any call, that the node's thread does become real-time, and that `close` ends that. | To be checked. |
-| K31, `node_dies_amid_a_loan.py`; W15, `reader_from_before_a_restart.py` | They knew a loan by the reader's policy, which [no longer changes](bugs/N891-a-hurry-undoes-a-change-of-policy.md). They now read its effective priority from `/proc`. K31's reader also computes on the lender's core, so that only the keeper can end the loan. | To be checked. |
+| `a_writer_keeps_no_priority_that_a_frozen_node_has_lent_it`, and the unit tests in `mount/streams.rs` | They demanded the loan that [N626](bugs/N626-N683-J31-a-loan-spoils-nice.md) has removed. `an_escort_raises_a_thread_of_the_node_and_never_the_writer` demands that the writer has no loan after any call, that the node's thread does become real-time, and that `close` ends that. | As strict about the writer, which now may have no loan at all. **Looser in one respect:** the tests of `streams/escort.rs` went too, and nothing replaced the one of `RLIMIT_RTTIME`, although that limit can kill the node's raised thread. |
+| K31, `node_dies_amid_a_loan.py`; W15, `reader_from_before_a_restart.py` | They knew a loan by the reader's policy, which [no longer changes](bugs/N891-a-hurry-undoes-a-change-of-policy.md). They now read its effective priority from `/proc`. K31's reader also computes on the lender's core, so that only the keeper can end the loan. | As strict. `/proc` shows both kinds of loan, and K31's reader can now be freed in only one way. |
 
 ## Notices in rounds (N690)
 | Test | Change | Verdict |
 |---|---|---|
-| `a_holder_that_is_behind_with_its_notices_keeps_its_lease` | It appends where it overwrote, since an overwrite no longer earns a notice. Its limits are the same. | To be checked. |
-| `calls_cost_more_in_a_crowd.py append`, which was open | It passed 6 runs of 6, but with 4.9 to 5.5 recalls against a limit of about 6, and that count depends on the host's speed. `openers_hear_of_every_append.py` forces the case instead, and `crowded_logs.rs` compares crowds of 20 and 200. | To be checked. |
+| `a_holder_that_is_behind_with_its_notices_keeps_its_lease` | It appends where it overwrote, since an overwrite no longer earns a notice. Its limits are the same. | As strict. Its lower bound still proves that each save has cost a whole notice. |
+| `calls_cost_more_in_a_crowd.py append`, which was open | It passed 6 runs of 6, but with 4.9 to 5.5 recalls against a limit of about 6, and that count depends on the host's speed. `openers_hear_of_every_append.py` forces the case instead, and `crowded_logs.rs` compares crowds of 20 and 200. | As strict. The model holds the same factor of two over a wider range, and counts requests too. 5d8b73bc fails the new script in 3 runs of 3. Only the model now counts the log's entries. |
+
 ## A cover beneath the mount, and the last release
 | Test | Change | Verdict |
 |---|---|---|
-| W50, `stopped_mount_point.py` | After a stop, a crash and two starts, the mount point must have exactly two mounts, and not one, since a cover lies beneath the node's (N795). | To be checked. |
-| N842, N845, and the `mixed` forms of `full_disks_keep_the_history.py` | Their old nodes are of 40c8c4e3, as their texts say. `mixed-versions` had given them 0b44131a. | To be checked. |
-| The scripts of N843, N854, N607, N663 and N723 | They gain forms and further demands. N843's accepts only two outcomes. | To be checked. |
+| W50, `stopped_mount_point.py` | After a stop, a crash and two starts, the mount point must have exactly two mounts, and not one, since a cover lies beneath the node's (N795). | As strict. The count is still exact, and the other demands are the same. |
+| N842, N845, and the `mixed` forms of `full_disks_keep_the_history.py` | Their old nodes are of 40c8c4e3, as their texts say. `mixed-versions` had given them 0b44131a. | As strict for the upgrade that those bugs are about: no step or demand has changed. But they no longer run beside 0b44131a, from which an upgrade is still allowed. |
+| The scripts of N843, N854, N607, N663 and N723 | They gain forms and further demands. N843's accepts only two outcomes. | Stricter. Each accepts only outcomes that it accepted before. N843's now hides its program's errors, so any failure of that passes for `EIO`. |
 
 ## A count of elections that rested on its seed
 | Test | Change | Verdict |
 |---|---|---|
-| `elections_die_down_although_all_connections_stay_slow` | It allowed six elections with seed 16, and counted seven after N696's fix, which changes what the stores send meanwhile. Seeds 10 to 39 give 2 to 9 with that fix and without it. Their means are 5.3 and 5.2, and nine and five of them are over six. The limit is still six, for the mean of those 30 seeds. With a patience that never doubles, they give 12 to 28, and it fails. | To be checked. |
+| `elections_die_down_although_all_connections_stay_slow` | It allowed six elections with seed 16, and counted seven after N696's fix, which changes what the stores send meanwhile. Seeds 10 to 39 give 2 to 9 with that fix and without it. Their means are 5.3 and 5.2, and nine and five of them are over six. The limit is still six, for the mean of those 30 seeds. With a patience that never doubles, they give 12 to 28, and it fails. | **Looser for one history.** None has a bound now, so one seed could have about 25 elections, as with the planted fault. The old test fails on today's code. It is stricter against a rise in all of them. A bound of 11 on each would close the gap. |
+
+## The other changes since 5d8b73bc
+A model that wrote none of them gave the verdicts from "A writer is lent nothing" to here. It read the whole difference, and added the rows after the first.
+
+| Test | Change | Verdict |
+|---|---|---|
+| N694, `frames_are_listed.py questions` | It took the mean of the few listings that ended in 6 s, and failed 2 runs of 50 on four cores that two suites were using too. The cause was not found; the likeliest is one listing that lacked a core and [gave its lulls up](lulls.md). It now waits for the renders, and holds the median of 13 listings to the same bound. 5d8b73bc fails 9 runs of 9. The model's tests bound every listing. | **Looser.** Six listings of 13 may now ask any number of times. What failed was the product asking that often, for a cause that was not traced, and the model's listings do not lack a core. |
+| N693 and N695, `save_in_place_is_sliced.py` | The mean of a save's tokens had to be at most three. Now the median of seven saves must be at most two. Readers come five times as often, and a save pauses 16 times. | **Looser for a few saves:** three of seven may be sliced without bound. It is stricter for the usual one. 5d8b73bc fails 9 runs of 9, with 17 to 60 tokens. Each of 63 saves took one after the fix, so the bound on the mean could come back. |
+| N812, `strangers_kill_loses_direct_input.py written` | It runs for 15 s, and not 45, and must now pass. | **Looser for a rare loss,** with a third of the rounds. 5d8b73bc fails it in 3 runs of 3, by round 42. `kill_beside_pinned_pages.py` forces that race, and fails there every time too. |
+| The fs tests' kernel | A look at a thread can be delayed, and reads the thread when it is first polled. | As strict. The delay is zero unless a test sets it. |
+| The model's random tests; the simulated world; `lab/sim/shrunk/bounds` | Two seeds in eight are run again with tokens withheld. Messages can cost time, which is off by default. Four more bounds are shrunk. | Stricter. Every former run is still made. |
+| `killed_writes.py`, `copy_of_a_hidden_page.py`, `direct_read_beside_another_machines_saves.py`, `strangers_kill_drops_plain_stores.py` | The first three gain forms, and the last takes its killer from `strangers.py`. | As strict. The former forms have the same steps and times. |
+| `lab/rig/core.py` | A node counts as answering although a cover is listed, since one always is. | As strict. A node's cover refuses the `stat` that must still succeed. |
 
 ## Turns at a file
 | Test | Change | Verdict |
@@ -1971,7 +1985,6 @@ Other changes refuse more, with a clear error: `touch -d` no longer accepts a ma
 ## An eviction by the host
 | Test | Change | Verdict |
 |---|---|---|
-| N694, `frames_are_listed.py questions` | It took the mean of the few listings that ended in 6 s, and failed 2 runs of 50 on four cores that two suites were using too. The cause was not found; the likeliest is one listing that lacked a core and [gave its lulls up](lulls.md). It now waits for the renders, and holds the median of 13 listings to the same bound. 5d8b73bc fails 9 runs of 9. The model's tests bound every listing. | To be checked. |
 | N168, `scrub_reads_only_memory.py` | If the cached store has lost its pages, and so has a file that no node uses, the two passes are measured again ([N861](bugs/N860-N861-two-cases-that-failed-once.md)). Its bounds are the same, and it still fails if only the store's pages go. | As strict, by a model that did not write it. A repeat needs the loss of pages that no node can have touched. |
 
 ## The emulated clock raced while the guest waited for a file

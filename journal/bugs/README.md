@@ -471,13 +471,11 @@ The *first audit of the code* is the [hostile reading of `d214d2e`](../open-bugs
 - [N608](N608-a-named-file-was-reaped.md): A file that was saved by `O_TMPFILE` was deleted under its reader.
 - [N609](N609-copied-times-accepted-a-part.md): A writer's own `copystat` let an empty draft replace the good scene.
 - [N690, N691](N690-N691-a-long-queue-was-never-answered.md): A long queue at one file was never answered, and took gigabytes.
-- [N607](N607-a-lost-holder-reads-new-attributes.md): A lost lock's holder reads the next holder's extended attributes.
 - [N626, N683, J31](N626-N683-J31-a-loan-spoils-nice.md): `nice(5)` after small writes left a job at -5.
 - [N891](N891-a-hurry-undoes-a-change-of-policy.md): A reader's `sched_setscheduler` was refused or undone while it was hurried.
 - [J18](J18-an-append-in-pieces-is-torn.md): An append that Linux sends in pieces can be torn.
 - [N890](N890-a-size-amid-an-append.md): A `stat` on the writer's machine shows a size within an append, as on a local disk.
 - [N607](N607-a-lost-holder-reads-new-attributes.md): A lost lock's holder read the next holder's extended attributes.
-- [N626, N683](N626-N683-a-loan-spoils-nice.md): `nice(5)` after small writes leaves a job at -5.
 - [N627, N628, N678, N679, N685](N627-N628-N678-N679-N685-a-read-ahead-outlives-close.md): A read ahead keeps a closed file in use.
 - [N631](N631-a-snapshots-directory-goes-stale.md): A directory of a snapshot gives `ESTALE` after a large listing.
 - [N660](N660-a-restart-beside-open-files.md): A restart beside 10,000 open files stalls the machine.
@@ -489,14 +487,11 @@ The *first audit of the code* is the [hostile reading of `d214d2e`](../open-bugs
 - [N668](N668-a-restart-loses-a-lock.md): A restart gives 0, and has lost another user's lock.
 - [N669](N669-many-mappings-hang-a-machine.md): Stores in 7,000 mapped files and a pause hang the machine.
 - [N692](N692-an-unlock-wakes-every-waiter.md): A contested lock passed five times a second.
-- [N693, N695](N693-N695-a-save-in-place-is-sliced.md): Readers cut a save in place into slices of 5 ms.
 - [N693, N695, N452](N693-N695-N452-a-save-in-place-is-sliced.md): Readers cut a save in place into slices of 5 ms.
-- [N694](N694-listing-a-busy-directory.md): Listing a busy directory is slow, and holds its writers up.
 - [N960](N960-guards-grew-without-end.md): Shared locks waited ever longer behind an exclusive waiter.
 - [N964](N964-a-lost-lock-fails-its-waiters.md): A holder's lost lock gives `EIO` to the waiters on its machine. It is open.
 - [N965](N965-a-waiter-with-a-timer-starves.md): A waiter with a fast timer never gets a place in the line. It is open.
 - [N940](N940-status-hid-standstills.md): Status said only `ok` while calls stood still for minutes.
-- [N696](N696-status-is-degraded-under-load.md): Status says `degraded` under plain load.
 - [N694](N694-listing-a-busy-directory.md): Listing a busy directory was slow, and held its writers up.
 - [N696](N696-status-is-degraded-under-load.md): Status says `degraded` under plain load.
 - [N950, N953, N954, N961, N962](N950-N953-N954-N961-N962-what-turns-broke.md): What writers' turns broke before they were released.
@@ -509,7 +504,6 @@ The *first audit of the code* is the [hostile reading of `d214d2e`](../open-bugs
 - [N824](N824-a-backup-parted-a-file-with-many-names.md): A backup parted a file with many names.
 - [N830](N830-a-restart-repeated-an-old-fence.md): A restart killed a healthy job beside a failed descriptor.
 - [N723](N723-an-open-file-escapes-its-quota.md): After a restart, an open file escaped its quota.
-- [N723](N723-an-open-file-escapes-its-quota.md): After a restart, an open file escapes its quota.
 - [N812, N873](N812-N873-a-purge-dropped-pinned-pages.md): A purge dropped pages that a direct read had pinned.
 - [N874](N874-a-kill-can-still-lose-direct-input.md): On older kernels, a killed program can still lose another's direct input. It is open.
 - [N974](N974-a-store-saves-part-of-a-killed-write.md): A store saves one page of a killed write. It is open.

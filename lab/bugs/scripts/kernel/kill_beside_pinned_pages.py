@@ -6,10 +6,11 @@ With `same_page` (N874), that request is a write to one of those pages. It shows
 
 import os
 import signal
+import subprocess
 import sys
 from pathlib import Path
 
-from common import Cluster, say
+from common import Cluster, run, say
 from kernel_cases import PAGE, contents, in_child, save
 from mounts import Program, judge
 
@@ -68,7 +69,14 @@ def case(cluster: Cluster) -> bool:
     return (read, synced, arrived) != (SIZE, None, SIZE)
 
 
+def emulate() -> int:
+    """The guest's status is 1 for its own troubles too, so only its words count."""
+    guest = ["env", "-u", "KEEP_LOGS", sys.executable, *sys.argv]
+    _, said = run(ROOT / "scripts/on-kernel", "6.1", *guest, limit=360, cwd=ROOT, stdin=subprocess.DEVNULL)
+    print(said)
+    return 1 if "The promise is BROKEN." in said else 0 if "The promise held." in said else 2
+
+
 if IS_SAME_PAGE and not os.uname().release.startswith("6.1."):
-    assert (ROOT / "target/tools/linux-6.1").exists(), "`scripts/setup tests` has not fetched Linux 6.1"
-    os.execl(ROOT / "scripts/on-kernel", "on-kernel", "6.1", sys.executable, *sys.argv)
+    sys.exit(emulate())
 judge(case, 3)
