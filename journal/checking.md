@@ -1975,12 +1975,17 @@ A model that wrote none of them gave the verdicts from "A writer is lent nothing
 | `killed_writes.py`, `copy_of_a_hidden_page.py`, `direct_read_beside_another_machines_saves.py`, `strangers_kill_drops_plain_stores.py` | The first three gain forms, and the last takes its killer from `strangers.py`. | As strict. The former forms have the same steps and times. |
 | `lab/rig/core.py` | A node counts as answering although a cover is listed, since one always is. | As strict. A node's cover refuses the `stat` that must still succeed. |
 
-## Turns at a file
+## Tests that were written after 5d8b73bc, and then changed
+The same model judged these, by reading, and added the rows after the second.
+
 | Test | Change | Verdict |
 |---|---|---|
-| `save_in_place_is_sliced.py` | It judges the median of seven paced saves by a limit of two tokens, instead of the mean by three. | To be checked. |
-| `readers_wait_for_an_emptied_file_to_be_whole` | A save that sets its size first has a test of its own, which allows a second token and half-written reads, since N962's fix undid that part. | To be checked. |
-| `no_reader_passes_a_writer_that_waits_for_a_slow_crowd` | Its holders are paused too. With delays alone it passed without its fix. | To be checked. |
+| `readers_wait_for_an_emptied_file_to_be_whole` | A save that sets its size first has a test of its own, which allows a second token and half-written reads, since N962's fix undid that part. | **Looser,** since the product now does less. It also allows five recalls for each reader, and not four, and no longer bounds the save's time or a reader's wait. The test is newer than 5d8b73bc. |
+| `no_reader_passes_a_writer_that_waits_for_a_slow_crowd` | Its holders are paused too. With delays alone it passed without its fix. | As strict. It demands the same bytes, and the pauses force the wait that the delays left to chance. |
+| `a_writer_does_not_wait_for_a_slow_fill` | It has gone with the behaviour that caused N953. Its successor demands that such a read gets the whole old scene. | Stricter about bytes. **Looser about time:** it had bounded the writer's wait, and its successor does not. |
+| `a_notice_leaves_nothing_to_ask`; `followers_interrupt_the_appenders_together` | With K52's fix, 40 notices may lead to nine questions, and not to none. Twenty followers may leave a third of the appends that two leave, and not half. | **Looser,** both. Their commit gives no reason. |
+| `offer_twice_the_best`, in `overload.rs` | The best rate is a mean, and not the best second. The first four seconds of overload no longer count, and the backlog has 5 s of slack, and not 2. | **Looser** than the draft for a design that was rejected. A burst overstates the best rate, so that part is sound. |
+| `lock_crowds.rs` | A turn has 25 ms, and not 28. Its requests and recalls are held to those of a small crowd, and not to a fixed budget. | As strict about growth with the crowd. A cost that rose in both crowds would show only in the time. |
 
 ## An eviction by the host
 | Test | Change | Verdict |
