@@ -434,9 +434,11 @@ The *first audit of the code* is the [hostile reading of `d214d2e`](../open-bugs
 - [N150](N150-an-early-container-never-gets-the-mount.md): A container that starts before the mount never gets it.
 - [N739, J6](N739-J6-a-restore-and-a-save-made-a-mix.md): A restore and a save made a mix, and nobody was told.
 - [N843, N792](N843-N792-a-restore-missed-an-absent-save.md): A restore missed a save whose node was away, or of the last release.
+- [N971](N971-a-save-from-before-the-upgrade-was-mixed.md): A restore missed a save that had begun under the last release.
 - [N841](N841-a-refused-restore-took-rights-away.md): A refused restore took rights away.
 - [N731, N733, N735, N790, N791](N731-N733-N735-N790-N791-a-restore-and-rights.md): A restore showed old contents to new readers, and changed a newer name.
 - [N734, N795, J10](N734-N795-J10-an-unmounted-mount-point-stayed-bare.md): After `umount`, the mount point stayed bare.
+- [N970](N970-a-container-lost-the-mount-with-the-keeper.md): A container lost the mount for good when the keeper was killed.
 - [N738](N738-mappings-ignored-a-quota.md): A quota never stopped a job that lengthens its file and stores to a mapping.
 - [N151](N151-restore-in-place-shows-zeroes.md): A restore in place shows zeroes that neither version has.
 - [N152](N152-restore-drops-a-name-during-an-upgrade.md): During an upgrade, a restore takes a file's name away for a moment.

@@ -26,7 +26,7 @@ pub fn resolve(dir: &Path, data: &Path) -> Result<PathBuf, MountError> {
     if data.starts_with(&dir) { Err(MountError::HidesData) } else { Ok(dir) }
 }
 
-/// Ends the connection of a mount that has no node. Root leaves one such mount or a cover beneath the new, so that the bare
+/// Ends the connection of a mount that has no node. Root leaves the first such mount or a cover beneath the new, so that the bare
 /// directory does not show even for a moment, now or after an `umount`. Returns whether it has had to make that cover.
 pub fn clear(dir: &Path, data: &Path) -> Result<bool, MountError> {
     let bad = |error| MountError::BadDirectory(dir.into(), error);
@@ -43,7 +43,13 @@ pub fn clear(dir: &Path, data: &Path) -> Result<bool, MountError> {
     // While it is busy, this only ends its connection.
     let hold = rustix::fs::open(dir, OFlags::PATH | OFlags::CLOEXEC, Mode::empty())?;
     let _is_busy = unmount(dir, UnmountFlags::FORCE);
-    former.iter().skip(geteuid().is_root().into()).try_for_each(|_| detach(dir)).map_err(bad)?;
+    // A container that has bound the first gets only what is mounted on top of that.
+    let kept = former.iter().rev().position(|mount| mount.is_larkfs()).unwrap_or(0) + 1;
+    former
+        .iter()
+        .skip(if geteuid().is_root() { kept } else { 0 })
+        .try_for_each(|_| detach(dir))
+        .map_err(bad)?;
     // Whoever lets go of it last waits while the kernel frees its inodes: seconds for each million.
     let _or_it_is_dropped_here = thread::Builder::new().name("unmount".into()).spawn(move || drop(hold));
     Ok(false)

@@ -41,7 +41,7 @@ pub enum Note {
     Joiner { ino: Ino, owner: LockOwner, thread: u32 },
     /// The file has an [open save](crate::files::OpenSave), which began at this version.
     Saving { ino: Ino, since: u64 },
-    /// The thread that has opened this handle for writing.
+    /// The thread that has opened this handle for writing, or 0 if that is unknown. Level 8 leaves no such note.
     Opener { handle: Handle, thread: u32 },
 }
 

@@ -36,6 +36,7 @@ impl Client {
     pub fn inherit(&self, notes: BTreeSet<Note>) {
         let (session, files, mut whole) = (&self.parts.session, &self.parts.files, BTreeSet::new());
         let mut authors = BTreeMap::<Ino, BTreeSet<User>>::new();
+        let mut with_opener = BTreeSet::new();
         for note in notes {
             match note {
                 Note::Lock {
@@ -92,12 +93,20 @@ impl Client {
                 Note::Saving { ino, since } => {
                     files.file(ino).iter().for_each(|it| it.save.begin(since, None))
                 }
-                // It has come with the handle.
-                Note::Opener { .. } => {}
+                // Its thread has come with the handle.
+                Note::Opener { handle, .. } => _ = with_opener.insert(handle),
                 Note::NoAuthor { ino } => _ = authors.entry(ino).or_default(),
             }
         }
         for file in files.all() {
+            // Level 8 notes no saves, so any writer of that time may be amid one. Every restore on record is later.
+            if files
+                .handles_of(&file)
+                .iter()
+                .any(|it| it.access.can_write() && !with_opener.contains(&it.handle))
+            {
+                file.save.begin(0, None);
+            }
             if files.is_open_for_writing(&file) && !whole.contains(&file.ino) {
                 match authors.get(&file.ino) {
                     Some(authors) => session.lose_writes_of(&file, Error::WritesLost, authors),
