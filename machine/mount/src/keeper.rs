@@ -104,6 +104,7 @@ pub fn keeper() -> io::Result<()> {
         let is_lapsed = shared.deadline().is_none();
         if is_lapsed {
             shared.hurried.end_loan();
+            shared.escorted.end_loan();
         }
         let can_collect = is_lapsed && stand_in.act(&mut sweep);
         let is_swept = bar.update() & sweep.advance(&shared.slots);

@@ -69,8 +69,10 @@ pub(crate) struct Shared {
     pub highest_descriptor: AtomicU64,
     /// A bit for each descriptor whose call is known to be no `copy_file_range`.
     pub uncut_calls: [AtomicU64; 16],
+    /// The loan to a [writer](crate::streams).
+    pub escorted: Hurried,
     /// For fields that a later release can add without a new [`Layout`].
-    spare: [AtomicU64; 13],
+    spare: [AtomicU64; 12],
     pub slots: Slots,
     pub notes: NoteTable,
 }

@@ -159,6 +159,16 @@ pub fn core_of(thread: u32) -> Option<usize> {
     stat.rsplit_once(')')?.1.split_whitespace().nth(CORE_FIELD)?.parse().ok()
 }
 
+/// How long it may run in real time, without sleeping. `prlimit` would need `CAP_SYS_RESOURCE` for another user's.
+pub fn real_time_limit(thread: u32) -> Option<Duration> {
+    let limits = read(thread, "limits")?;
+    let both = limits.lines().find_map(|line| line.strip_prefix("Max realtime timeout"))?;
+    match both.split_whitespace().next()? {
+        "unlimited" => Some(Duration::MAX),
+        micros => micros.parse().ok().map(Duration::from_micros),
+    }
+}
+
 pub fn awaits_lock(thread: u32) -> bool {
     let is_deep_asleep =
         || stat_fields(thread).is_some_and(|it| it.first().is_some_and(|state| state == "D"));

@@ -1,4 +1,4 @@
-//! Lending a thread real-time priority for a moment, so that it gets to let go of a page.
+//! Lending a thread real-time priority for a moment, so that it gets to let go of a page or to make its next write.
 //!
 //! Its policy and niceness are its program's own, and are not touched. Instead a **lender** of ours waits for a futex that names
 //! it as the owner, and Linux passes the lender's priority on. Nothing that the thread starts inherits that.
@@ -29,37 +29,48 @@ const LENDERS_PER_THREAD_MAX: usize = 64;
 #[repr(transparent)]
 pub(crate) struct Hurried(AtomicU64);
 
+/// It ends when this is dropped.
+pub(crate) struct Loan {
+    note: &'static Hurried,
+    lender: u32,
+    /// The lender does not end before this does, so its number goes to no other thread.
+    _keeps_lender: mpsc::Sender<()>,
+}
+
+impl Drop for Loan {
+    fn drop(&mut self) {
+        set_policy(self.lender, libc::SCHED_OTHER, 0);
+        self.note.0.store(0, SeqCst);
+    }
+}
+
 impl Hurried {
     pub fn lend_to(&'static self, thread: u32) {
-        /// Counts the lenders that have yet to end. Its lock also keeps loans apart, since only one can be noted.
-        static LENDERS: Mutex<BTreeMap<u32, Weak<()>>> = Mutex::new(BTreeMap::new());
-        let mut lenders = LENDERS.lock().unwrap_or_else(PoisonError::into_inner);
-        lenders.retain(|_, them| them.strong_count() > 0);
-        let counted = lenders.get(&thread).and_then(Weak::upgrade).unwrap_or_default();
-        lenders.insert(thread, Arc::downgrade(&counted));
-        let may_lend = thread != 0 && Arc::strong_count(&counted) <= LENDERS_PER_THREAD_MAX;
-        // The lender inherits this, and so begins at once.
-        if may_lend && set_policy(0, libc::SCHED_FIFO, 2) {
-            self.lend_through_new_thread(thread, counted);
+        static ONE_AT_A_TIME: Mutex<()> = Mutex::new(());
+        let _turn = ONE_AT_A_TIME.lock().unwrap_or_else(PoisonError::into_inner);
+        if thread != 0 && outrank_loans() {
+            if let Some(_loan) = self.begin_loan(thread, LOAN_TIME) {
+                thread::sleep(LOAN_TIME);
+            }
             set_policy(0, libc::SCHED_OTHER, 0);
         }
     }
 
-    fn lend_through_new_thread(&'static self, thread: u32, counted: Arc<()>) {
-        let ((tell, has_begun), (_keeps_its_number, has_ended)) = (mpsc::channel(), mpsc::channel::<()>());
+    /// For a thread that [outranks loans](outrank_loans). The lender inherits that, and so begins at once.
+    /// Only one loan can be noted at a time.
+    pub fn begin_loan(&'static self, thread: u32, time_max: Duration) -> Option<Loan> {
+        let counted = count_lender(thread)?;
+        let ((tell, has_begun), (_keeps_lender, has_ended)) = (mpsc::channel(), mpsc::channel());
         let lend = move || {
             self.0.store(zerocopy::transmute!([this_thread(), libc::SCHED_OTHER.cast_unsigned()]), SeqCst);
             set_policy(0, LENT_POLICY, 1);
             _ = tell.send(this_thread());
-            wait_for(thread);
+            wait_for(thread, time_max);
             _ = has_ended.recv();
             drop(counted);
         };
-        if let Some(lender) = spawn(lend).ok().and_then(|()| has_begun.recv().ok()) {
-            thread::sleep(LOAN_TIME);
-            set_policy(lender, libc::SCHED_OTHER, 0);
-            self.0.store(0, SeqCst);
-        }
+        spawn(lend).ok()?;
+        Some(Loan { note: self, lender: has_begun.recv().ok()?, _keeps_lender })
     }
 
     /// The note stays for a later call if the lender lacks its priority, since it may yet take that.
@@ -73,8 +84,23 @@ impl Hurried {
     }
 }
 
+/// Puts this thread above every borrower. A container may forbid it.
+pub(crate) fn outrank_loans() -> bool {
+    set_policy(0, libc::SCHED_FIFO, 2)
+}
+
+/// A lender keeps this until it ends. `None` if `thread` has too many.
+fn count_lender(thread: u32) -> Option<Arc<()>> {
+    static LENDERS: Mutex<BTreeMap<u32, Weak<()>>> = Mutex::new(BTreeMap::new());
+    let mut lenders = LENDERS.lock().unwrap_or_else(PoisonError::into_inner);
+    lenders.retain(|_, them| them.strong_count() > 0);
+    let counted = lenders.get(&thread).and_then(Weak::upgrade).unwrap_or_default();
+    lenders.insert(thread, Arc::downgrade(&counted));
+    Some(counted).filter(|it| Arc::strong_count(it) <= LENDERS_PER_THREAD_MAX)
+}
+
 /// If `thread` ends meanwhile, this one is given the futex, which Linux lets go of when it ends too.
-fn wait_for(thread: u32) {
-    let until = clock_gettime(ClockId::Monotonic) + Timespec::try_from(LOAN_TIME).expect("it is short");
+fn wait_for(thread: u32, time_max: Duration) {
+    let until = clock_gettime(ClockId::Monotonic) + Timespec::try_from(time_max).expect("it is short");
     let _times_out = futex::lock_pi2(&AtomicU32::new(thread), futex::Flags::empty(), Some(&until));
 }

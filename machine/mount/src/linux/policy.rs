@@ -14,14 +14,3 @@ pub fn set_policy(thread: u32, policy: i32, sched_priority: i32) -> bool {
         libc::sched_setscheduler(thread.cast_signed(), policy, &libc::sched_param { sched_priority }) == 0
     }
 }
-
-/// How often the thread that asks has lost its core to another, also by yielding.
-#[expect(unsafe_code)]
-pub fn count_preemptions() -> libc::c_long {
-    // SAFETY: it is only integers, which the kernel fills in.
-    unsafe {
-        let mut usage: libc::rusage = std::mem::zeroed();
-        libc::getrusage(libc::RUSAGE_THREAD, &mut usage);
-        usage.ru_nivcsw
-    }
-}

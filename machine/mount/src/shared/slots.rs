@@ -200,11 +200,7 @@ impl Slots {
         ((size_of::<Shared>().div_ceil(REQUEST_BYTES_MAX) + self.index(slot)) * REQUEST_BYTES_MAX) as u64
     }
 
-    pub fn at(&self, index: usize) -> &Slot {
-        &self.slots[index]
-    }
-
-    pub fn index(&self, slot: &Slot) -> usize {
+    fn index(&self, slot: &Slot) -> usize {
         (ptr::from_ref(slot).addr() - self.slots.as_ptr().addr()) / size_of::<Slot>()
     }
 }

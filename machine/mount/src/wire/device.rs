@@ -11,7 +11,7 @@ use rustix::io::{Errno, Result};
 use zerocopy::{IntoBytes, transmute};
 
 use super::Reply;
-use super::abi::{INTERRUPT_BIT, OutHeader, Size};
+use super::abi::{INTERRUPT_BIT, OutHeader};
 use super::request::REQUEST_BYTES_MAX;
 
 /// A little under the kernel's limit on the parts of one write.
@@ -98,14 +98,6 @@ impl Device {
         let header = ReplyHeader::default();
         header.set(unique, &reply);
         self.send(&header, &reply);
-    }
-
-    /// The reply to a write that has succeeded, made without allocating or logging.
-    pub fn reply_written(&self, unique: u64, size: u32) {
-        let len = (size_of::<OutHeader>() + size_of::<Size>()) as u32;
-        let (header, size) = (OutHeader { len, error: 0, unique }, Size { size, padding: 0 });
-        let parts = [header.as_bytes(), size.as_bytes()].map(io::IoSlice::new);
-        let _may_be_gone = rustix::io::writev(&self.0, &parts);
     }
 
     pub fn has_ended(&self) -> bool {
