@@ -1,11 +1,12 @@
 """Small writes in sequence, which the mount answers before the rest of the node has seen them. Nobody may notice."""
 
-import contextlib
 import fcntl
 import itertools
 import mmap
 import os
 import random
+import resource
+import signal
 
 from scenario import *
 from users import HOLDER, STRANGER, become
@@ -19,11 +20,6 @@ def stream(file, start, calls):
     for _ in range(calls):
         start += os.pwrite(file.fileno(), CONTENTS[start : start + random.randint(1, 9000)], start)
     return start
-
-
-def name_of(comm):
-    with contextlib.suppress(FileNotFoundError, ProcessLookupError):
-        return comm.read_text().strip()
 
 
 def mapped(file):
@@ -195,40 +191,89 @@ def a_pause_loses_no_part_of_a_stream_but_stops_one_whose_lock_is_lost(a, b, *_)
     equal((b / "locked").read_bytes(), b"fresh")
 
 
-@real_time_scenario
-def an_escort_raises_a_thread_of_the_node_and_never_the_writer(a, b, *_):
-    threads = Path(f"/proc/{fault('none', 1)}/task").glob("*/comm")
-    readers = [int(it.parent.name) for it in threads if name_of(it) == "fuse"]
+def priority():
+    """As Linux runs it: 20 and its niceness, or negative in real time."""
+    return int(Path("/proc/thread-self/stat").read_text().rpartition(")")[2].split()[15])
 
-    def is_escorted():
-        return any(os.sched_getscheduler(it) & ~os.SCHED_RESET_ON_FORK == os.SCHED_FIFO for it in readers)
+
+def become_ordinary():
+    os.sched_setscheduler(0, os.SCHED_OTHER, os.sched_param(0)), os.setpriority(os.PRIO_PROCESS, 0, 0)
+
+
+def write_until_escorted(file):
+    limit = time.monotonic() + WAIT_SECONDS_MAX
+    while True:
+        assert time.monotonic() < limit, "it never got an escort"
+        for _ in range(20):
+            os.pwrite(file.fileno(), b"1", 0)
+            equal((os.sched_getscheduler(0), os.getpriority(os.PRIO_PROCESS, 0)), (os.SCHED_OTHER, 0))
+        if priority() < 0:
+            return
+
+
+def compute_until_ordinary():
+    limit = time.monotonic() + WAIT_SECONDS_MAX
+    while priority() != 20:
+        assert time.monotonic() < limit, "its loan never ended"
+
+
+@real_time_scenario
+def an_escort_changes_no_policy_or_niceness_and_ends_with_its_stream(a, b, *_):
+    def write(last_act):
+        become_ordinary()
+        with opened(b / "f", "wb") as file:
+            for _ in range(5):
+                write_until_escorted(file)
+                if not (child := os.fork()):
+                    os._exit(priority() != 20)
+                equal(os.waitpid(child, 0)[1], 0)
+                write_until_escorted(file)
+                compute_until_ordinary()
+            write_until_escorted(file)
+            last_act()
+
+    for last_act in (lambda: os._exit(0), lambda: os.execv("/bin/true", ["true"]), lambda: None):
+        finish(start(lambda: write(last_act)))
+    equal((a / "f").read_bytes(), b"1")
+
+
+@real_time_scenario
+def a_writer_that_has_stepped_back_or_would_be_killed_gets_no_escort(_, b, *__):
+    def write(choose):
+        become_ordinary()
+        with opened(b / "f", "wb") as file:
+            write_until_escorted(file)
+            compute_until_ordinary()
+            choose()
+            for _ in range(200):
+                for _ in range(20):
+                    os.pwrite(file.fileno(), b"1", 0)
+                assert priority() >= 20
+
+    for choose in (
+        lambda: os.nice(5),
+        lambda: os.sched_setscheduler(0, os.SCHED_BATCH, os.sched_param(0)),
+        lambda: resource.setrlimit(resource.RLIMIT_RTTIME, (1000, 1000)),
+    ):
+        finish(start(lambda: write(choose)))
+
+
+@real_time_scenario
+def a_writer_keeps_no_priority_that_a_frozen_node_has_lent_it(_, b, *__):
+    node = int(fault("none", 1))
 
     def write():
-        os.sched_setscheduler(0, os.SCHED_OTHER, os.sched_param(0)), os.setpriority(os.PRIO_PROCESS, 0, 0)
-        os.sched_setaffinity(0, [min(cores)])
-        limit = time.monotonic() + WAIT_SECONDS_MAX
+        become_ordinary()
         with opened(b / "f", "wb") as file:
-            for count in itertools.count():
-                assert time.monotonic() < limit, "it never got an escort"
-                os.pwrite(file.fileno(), b"1", 0)
-                equal((os.sched_getscheduler(0), os.getpriority(os.PRIO_PROCESS, 0)), (os.SCHED_OTHER, 0))
-                if count > 1000 and is_escorted():
-                    break
-                thought_until = time.monotonic() + (0.003 if count % 50 == 0 else 0)
-                while time.monotonic() < thought_until:
-                    pass
+            write_until_escorted(file)
+            os.kill(node, signal.SIGSTOP)
+            try:
+                compute_until_ordinary()
+            finally:
+                os.kill(node, signal.SIGCONT)
 
-    # A node that has been started with a low priority gives no escort.
-    lowered = {it: nice for it in readers if (nice := os.getpriority(os.PRIO_PROCESS, it)) > 0}
-    [os.setpriority(os.PRIO_PROCESS, it, 0) for it in lowered]
-    # On one core with its reader, a writer that thinks makes the machine look busy.
-    cores = os.sched_getaffinity(readers[0])
-    [os.sched_setaffinity(it, [min(cores)]) for it in readers]
-    finish(start(write))
-    [os.sched_setaffinity(it, cores) for it in readers]
-    [os.setpriority(os.PRIO_PROCESS, it, nice) for it, nice in lowered.items()]
-    assert not is_escorted()
-    equal((a / "f").read_bytes(), b"1")
+    for _ in range(5):
+        finish(start(write))
 
 
 main()
