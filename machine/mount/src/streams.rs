@@ -18,7 +18,7 @@ use rustix::process::{Pid, getpriority_process};
 use rustix::thread::{CpuSet, sched_getaffinity, sched_getcpu, sched_setaffinity};
 
 use crate::linux::callers::{core_of, real_time_limit};
-use crate::linux::policy::policy_of;
+use crate::linux::policy::{REAL_TIME_LIMIT_MIN, policy_of};
 use crate::linux::{Hurried, outrank_loans};
 
 const STREAK_MIN: u32 = 8;
@@ -26,8 +26,6 @@ const STREAK_MIN: u32 = 8;
 const WATCH_INTERVAL: Duration = Duration::from_micros(500);
 /// A loan runs out by itself, in case the node freezes. A longer stream gets one after another.
 const LOAN_TIME_MAX: Duration = Duration::from_millis(20);
-/// Linux kills a thread that runs in real time for longer than its process allows, even if that is only lent.
-const REAL_TIME_LIMIT_MIN: Duration = Duration::from_millis(100);
 /// Finding a writer's core costs about as much as a write, and may be futile.
 const WRITES_PER_LOOK: u32 = 8;
 

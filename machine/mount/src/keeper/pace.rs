@@ -29,11 +29,9 @@ pub(super) enum Precedence {
 
 impl Precedence {
     /// A container may forbid it.
-    #[expect(unsafe_code)]
     pub fn take(self) {
         let policy = if self == Precedence::Ordinary { libc::SCHED_OTHER } else { libc::SCHED_FIFO };
-        // SAFETY: the kernel only reads the parameter.
-        unsafe { libc::sched_setscheduler(0, policy, &libc::sched_param { sched_priority: self as i32 }) };
+        crate::linux::policy::set_policy(0, policy, self as i32);
     }
 }
 
