@@ -186,7 +186,7 @@ Its code has been deleted. These entries still say much about Linux.
 - [twins-checked.md](twins-checked.md): The suites nearly passed with twins, since few tests meet one. A build that gave every open a twin found three more bugs.
 - [saves-together.md](saves-together.md): All the changes to saves at once, beside `0b44131a`, MooseFS and twins. A dead manager still costs a lease in some runs.
 - [release-figures.md](release-figures.md): Each run behind the benchmarks of 0.3.0, beside `0b44131a`, and how much a busy host moved them.
-- [escorts.md](escorts.md): Small writes are answered from their caller's core: at first by lending it real-time priority, and now by raising the node's own thread.
+- [escorts.md](escorts.md): Small writes are answered from their caller's core, by lending it real-time priority in a way that it cannot spoil. Raising only the node's threads lost the peak.
 - [control-marks.md](control-marks.md): Control packets are marked, so that they can pass queued reads.
 - [first-writer.md](first-writer.md): A directory is managed by the node that made it, which halves each round trip to its manager.
 - [processor-time.md](processor-time.md): Holders no longer keep a second copy of what they read, and readers keep shorter queues during saves. The aims for processor time were not shown to be reached.

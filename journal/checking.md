@@ -1938,11 +1938,14 @@ A model that wrote none of the changes read every change to an existing test up 
 
 Other changes refuse more, with a clear error: `touch -d` no longer accepts a marked file, a restore leaves files that may be amid a save or have become more readable, a backup refuses NTFS, FAT and NFSv4, and Berkeley DB must be recovered after a loss.
 
-## A writer is lent nothing
+## A writer's policy is left alone
 | Test | Change | Verdict |
 |---|---|---|
 | `a_writer_keeps_no_priority_that_a_frozen_node_has_lent_it`, and the unit tests in `mount/streams.rs` | They demanded the loan that [N626](bugs/N626-N683-J31-a-loan-spoils-nice.md) has removed. `an_escort_raises_a_thread_of_the_node_and_never_the_writer` demands that the writer has no loan after any call, that the node's thread does become real-time, and that `close` ends that. | As strict about the writer, which now may have no loan at all. **Looser in one respect:** the tests of `streams/escort.rs` went too, and nothing replaced the one of `RLIMIT_RTTIME`, although that limit can kill the node's raised thread. |
 | K31, `node_dies_amid_a_loan.py`; W15, `reader_from_before_a_restart.py` | They knew a loan by the reader's policy, which [no longer changes](bugs/N891-a-hurry-undoes-a-change-of-policy.md). They now read its effective priority from `/proc`. K31's reader also computes on the lender's core, so that only the keeper can end the loan. | As strict. `/proc` shows both kinds of loan, and K31's reader can now be freed in only one way. |
+| `an_escort_raises_a_thread_of_the_node_and_never_the_writer`, and the unit tests of `streams.rs` and the courier | They tested a design that [has gone](escorts.md#a-loan-by-inheritance). Three scenarios still demand the same policy and niceness after every call. They also demand that a loan is made, that no child has it, that it ends when the writer computes or the node is stopped, and that a writer which has stepped back gets none. | To be checked. |
+| `a_writer_keeps_no_priority_that_a_frozen_node_has_lent_it`, and the unit tests in `mount/streams.rs` | They demanded the loan that [N626](bugs/N626-N683-J31-a-loan-spoils-nice.md) has removed. `an_escort_raises_a_thread_of_the_node_and_never_the_writer` demands that the writer has no loan after any call, that the node's thread does become real-time, and that `close` ends that. | To be checked. |
+| K31, `node_dies_amid_a_loan.py`; W15, `reader_from_before_a_restart.py` | They knew a loan by the reader's policy, which [no longer changes](bugs/N891-a-hurry-undoes-a-change-of-policy.md). They now read its effective priority from `/proc`. K31's reader also computes on the lender's core, so that only the keeper can end the loan. | To be checked. |
 
 ## Notices in rounds (N690)
 | Test | Change | Verdict |

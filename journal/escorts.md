@@ -86,7 +86,7 @@ Only a node that then dies within that one stream can still leave the loan behin
 The limit on real time was read with `prlimit`, which needs `CAP_SYS_RESOURCE` for another user's process. A node in a container may lack that, and so escorted only root. Every benchmark ran as root, and none showed it. It now reads `/proc/TID/limits`.
 
 ## Without a loan
-All of the above is how 40c8c4e3 did it. A program could see its loan and spoil it ([N626](bugs/N626-N683-J31-a-loan-spoils-nice.md)), so now only the node's own thread is changed.
+All of the above is how 40c8c4e3 did it. A program could see its loan and spoil it ([N626](bugs/N626-N683-J31-a-loan-spoils-nice.md)), so we next changed only the node's own threads. That lost the peak, and gave way to [a loan by inheritance](#a-loan-by-inheritance).
 
 One of the two threads must be able to run at once, or each call waits twice in the queue of a full core. That need not be the writer. **A real-time reader that sleeps on the writer's core** runs the moment that the writer sleeps, and when it sleeps again Linux picks anew, so the writer is not held up by the rest of another thread's slice.
 But while any core is idle, Linux wakes the writer there, and each call then wakes two halted cores. So the reader stays awake as an ordinary thread until a write is late, and goes back to that once the writer has left it three times in a row.
@@ -116,11 +116,11 @@ So a save on full cores takes about a third less time than with the loan, and on
 | It watches without yielding | The same as with yielding, on idle cores and on full ones. |
 | On idle cores it follows, at `SCHED_IDLE` throughout | 57 ms for 8 MB, against 82 awake and 46 with the loan. Any other thread could starve it while it has the baton, so it would need a watch, and a third state. Not kept. |
 
-**Not built: a loan that no program can see.** A real-time thread that waits for a priority-inheriting futex raises whichever thread the futex names, and no policy or niceness changes. That would win back the idle case, but a user's code would again run in real time.
+**Not built at first: a loan that no program can see.** A real-time thread that waits for a priority-inheriting futex raises whichever thread the futex names, and no policy or niceness changes. That would win back the idle case, but a user's code would again run in real time.
 
 ### A courier for idle cores
 An artist's machine mostly has an idle core, so that loss had to be won back. Only a `SCHED_IDLE` thread can make Linux wake an ordinary one on its own core, and the holder of the baton must not be one.
-So the job is split (`mount/streams/courier.rs`). The reader stays awake on another core and runs the logic. A **courier** at `SCHED_IDLE` on the writer's core only writes the reply. If it has not taken that within 10 µs, the reader sends it, and the reader makes it ordinary before sleeping. So it needs no watch.
+So the job is split (in the commit "Send a stream's replies from the writer's idle core"). The reader stays awake on another core and runs the logic. A **courier** at `SCHED_IDLE` on the writer's core only writes the reply. If it has not taken that within 10 µs, the reader sends it, and the reader makes it ordinary before sleeping. So it needs no watch.
 
 | A server that only works for 5 µs, on the quiet machine | µs for 4 KiB, three runs |
 |---|---|
@@ -188,3 +188,34 @@ With writer and node on one core, an uneven save's samples fall so: the reader i
 | A short path through `Vfs::write` | Not built. All of `vfs` is a seventh of the reader's own code, and so 3% of the save. The largest single item is the clock, at a sixth, of which half is for the lease. |
 | One request for an uneven cached write | It cannot be had, by our knowledge of `fuse_fill_write_pages`, which ends a request at a page that is not up to date. The last page is locked for as long as the node has the request, and storing a page ahead raises the size. Storing it between two calls costs as many switches as the request, and races with the next write. A direct handle [loses data](cached-or-direct.md) once it is mapped. |
 | **No walk of the unsaved writes** | Kept. Each write found the file's size several times by a walk of all its edits, which was over half of the reader's samples for scattered writes. Each batch now keeps what it does to the size. 30 MB of scattered 4 KiB took 273 ms against 351 through `O_RDWR`, and 247 against 318 through `O_WRONLY` (medians of five, on a busy host). A save in order has few edits, and gains nothing. |
+
+## A loan by inheritance
+This is the design today. It is the first escort, with [N891](bugs/N891-a-hurry-undoes-a-change-of-policy.md)'s lender in place of `sched_setscheduler` on the writer, and without nice -10. The real-time reader and the courier went in the commit "Lend a writer real time again, by inheritance".
+
+The reader only notes who is writing, and follows it. The watch makes and ends each loan, since it has the priority that starting a lender needs, and so the two share no lock. Another request therefore no longer ends a loan at once.
+A loan lasts for at most 20 ms, which is its futex's timeout, and a longer stream gets a new lender.
+
+`scripts/bench-saves silent --warm 32` on the quiet machine, three runs each in turn. The newer build also has all other changes since, and the build without a loan was not in this sitting.
+
+| | d266fb7a, with the old loan | By inheritance |
+|---|---|---|
+| p50, ms | 93, 108, 89 | 88, 87, 90 |
+| **p99** | 155, 191, 132 | **137, 123, 128** |
+| The slowest save | 505, 221, 175 | 177, 141, 165 |
+| Saved, MB/s | 308, 260, 324 | 327, 333, 324 |
+| The cores waited for their host, s | 14, 123, 3 | 8, 1, 2 |
+
+The host disturbed the older build's runs more, so we claim only that the peak is back.
+**Not timed again:** a lone save, and one on full cores. We expect the old loan's figures, and so to have lost the third that the real-time reader gained on full cores. Having both would need a rule for choosing, and the peak had misled each such rule.
+
+| What ends a loan | When |
+|---|---|
+| The writer computes, sleeps or calls `execve` | The watch, within a millisecond. |
+| It exits | Linux, at once. |
+| The node is stopped or killed | The signal ends the lender's wait, or else the timeout does. |
+| And the lender has no core but the writer's, or is still spinning on a writer that has not slept since the loan began | The keeper at the lapse, or the next node. If both are gone, the loan lasts until the writer sleeps. |
+
+**Left.**
+- A user's code runs in real time, and `top` shows that. One that writes twice a millisecond can keep most of a core.
+- A writer's niceness, policy and `RLIMIT_RTTIME` are read as each loan begins. One that lowers that limit to less than a tick, amid a stream, can be killed by a tick within the rest of that loan. We reasoned this, and did not show it. The old loan had the same gap.
+- A node escorts one thread at a time.

@@ -7,12 +7,16 @@ A writer also kept real time if node and keeper died together without systemd, a
 
 **Cause.** The node lent a thread that wrote in small calls nice -10 and then `SCHED_RR`, both with `SCHED_RESET_ON_FORK`. `nice` added to the lent value, and the loan's end left alone any value but the one that it had lent. A user may not clear the flag, which gave the `EPERM`.
 
-**Fix.** A writer is lent nothing. On full cores the node's own reader becomes real-time, moves to the writer's core and sleeps between requests (`mount/streams.rs`). The watch, the keeper's part and the look at `RLIMIT_RTTIME` have gone.
+**First fix, since undone.** A writer was lent nothing. On full cores the node's own reader became real-time, and on idle ones a courier sent the replies. At the peak of 24 nodes each second's slowest save then took about 230 ms, against 140. [escorts.md](../escorts.md#without-a-loan) has each part's figures.
 
-**Cost.** On full cores a save in small calls takes a third less time than before. On an idle machine it took two thirds more, until a courier won that back. **Between the two it is slower:** at the peak of 24 nodes on 32 cores, each second's slowest save took about 230 ms, against 140. [escorts.md](../escorts.md#without-a-loan) has each part's figures.
+**Fix.** The writer inherits the priority through a futex, as a reader does since [N891](N891-a-hurry-undoes-a-change-of-policy.md), so its policy and niceness are never set (`mount/streams.rs`).
+
+**Cost.** None at the peak: a p99 of 123 to 137 ms, against 132 to 191 with the old loan. Where real time is forbidden, nothing takes the place of nice -10.
+
+**What remains of J31.** A user's code again runs at real-time priority for bounded moments. [escorts.md](../escorts.md#a-loan-by-inheritance) has the bounds, and their gaps.
 
 **Rejected.** Taking a changed niceness as relative to -10 at the loan's end leaves the `EPERM`, and leaves `getpriority` wrong meanwhile.
 
 **Wrong guess.** We expected to lose most where the cores are full, since the loan had been made for that. It counted for nothing between sessions or control groups, and the reader then had to queue in the writer's place.
 
-**Tests.** The case `small_writes_spoil_nice.py`, and the scenario `an_escort_raises_a_thread_of_the_node_and_never_the_writer`. Both fail on the older program.
+**Tests.** The case `small_writes_spoil_nice.py`, which fails on the older program, and the last three scenarios of `streams.py`.
