@@ -241,10 +241,8 @@ def an_escort_changes_no_policy_or_niceness_and_ends_with_its_stream(a, b, *_):
 def a_writer_that_has_stepped_back_or_would_be_killed_gets_no_escort(_, b, *__):
     def write(choose):
         become_ordinary()
+        choose()
         with opened(b / "f", "wb") as file:
-            write_until_escorted(file)
-            compute_until_ordinary()
-            choose()
             for _ in range(200):
                 for _ in range(20):
                     os.pwrite(file.fileno(), b"1", 0)
