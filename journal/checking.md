@@ -1941,11 +1941,9 @@ Other changes refuse more, with a clear error: `touch -d` no longer accepts a ma
 ## A writer's policy is left alone
 | Test | Change | Verdict |
 |---|---|---|
-| `a_writer_keeps_no_priority_that_a_frozen_node_has_lent_it`, and the unit tests in `mount/streams.rs` | They demanded the loan that [N626](bugs/N626-N683-J31-a-loan-spoils-nice.md) has removed. `an_escort_raises_a_thread_of_the_node_and_never_the_writer` demands that the writer has no loan after any call, that the node's thread does become real-time, and that `close` ends that. | As strict about the writer, which now may have no loan at all. **Looser in one respect:** the tests of `streams/escort.rs` went too, and nothing replaced the one of `RLIMIT_RTTIME`, although that limit can kill the node's raised thread. |
+| `a_writer_keeps_no_priority_that_a_frozen_node_has_lent_it`, and the unit tests in `mount/streams.rs` | They demanded the loan that [N626](bugs/N626-N683-J31-a-loan-spoils-nice.md) has removed. `an_escort_raises_a_thread_of_the_node_and_never_the_writer` demands that the writer has no loan after any call, that the node's thread does become real-time, and that `close` ends that. | As strict about the writer, which now may have no loan at all. **Looser in one respect:** the tests of `streams/escort.rs` went too, and nothing replaced the one of `RLIMIT_RTTIME`, although that limit could kill the node's raised thread. That was N973, which now has a case. The next row replaces this one. |
+| `an_escort_raises_a_thread_of_the_node_and_never_the_writer`, and the unit tests of `streams.rs` and the courier | They tested a design that [has gone](escorts.md#a-loan-by-inheritance). Three scenarios still demand the same policy and niceness after every call. They also demand that a loan is made, that no child has it, that it ends when the writer computes or the node is stopped, and that a writer which has stepped back gets none. | As strict about what a writer sees, and the stopped node is back. **Looser otherwise,** since `streams.rs` now has no unit test. Unlike at 5d8b73bc, nothing shows that scattered writes earn no loan, that the reader is not left bound to one core, that another user's writer gets a loan from a node without `CAP_SYS_RESOURCE`, or that a writer which steps back after a loan gets no other. |
 | K31, `node_dies_amid_a_loan.py`; W15, `reader_from_before_a_restart.py` | They knew a loan by the reader's policy, which [no longer changes](bugs/N891-a-hurry-undoes-a-change-of-policy.md). They now read its effective priority from `/proc`. K31's reader also computes on the lender's core, so that only the keeper can end the loan. | As strict. `/proc` shows both kinds of loan, and K31's reader can now be freed in only one way. |
-| `an_escort_raises_a_thread_of_the_node_and_never_the_writer`, and the unit tests of `streams.rs` and the courier | They tested a design that [has gone](escorts.md#a-loan-by-inheritance). Three scenarios still demand the same policy and niceness after every call. They also demand that a loan is made, that no child has it, that it ends when the writer computes or the node is stopped, and that a writer which has stepped back gets none. | To be checked. |
-| `a_writer_keeps_no_priority_that_a_frozen_node_has_lent_it`, and the unit tests in `mount/streams.rs` | They demanded the loan that [N626](bugs/N626-N683-J31-a-loan-spoils-nice.md) has removed. `an_escort_raises_a_thread_of_the_node_and_never_the_writer` demands that the writer has no loan after any call, that the node's thread does become real-time, and that `close` ends that. | To be checked. |
-| K31, `node_dies_amid_a_loan.py`; W15, `reader_from_before_a_restart.py` | They knew a loan by the reader's policy, which [no longer changes](bugs/N891-a-hurry-undoes-a-change-of-policy.md). They now read its effective priority from `/proc`. K31's reader also computes on the lender's core, so that only the keeper can end the loan. | To be checked. |
 
 ## Notices in rounds (N690)
 | Test | Change | Verdict |
@@ -1966,7 +1964,7 @@ Other changes refuse more, with a clear error: `touch -d` no longer accepts a ma
 | `elections_die_down_although_all_connections_stay_slow` | It allowed six elections with seed 16, and counted seven after N696's fix, which changes what the stores send meanwhile. Seeds 10 to 39 give 2 to 9 with that fix and without it. Their means are 5.3 and 5.2, and nine and five of them are over six. The limit is still six, for the mean of those 30 seeds. With a patience that never doubles, they give 12 to 28, and it fails. | **Looser for one history.** None has a bound now, so one seed could have about 25 elections, as with the planted fault. The old test fails on today's code. It is stricter against a rise in all of them. A bound of 11 on each would close the gap. |
 
 ## The other changes since 5d8b73bc
-A model that wrote none of them gave the verdicts from "A writer is lent nothing" to here. It read the whole difference, and added the rows after the first.
+A model that wrote none of them gave the verdicts from "A writer's policy is left alone" to here. It read the whole difference, and added the rows after the first.
 
 | Test | Change | Verdict |
 |---|---|---|

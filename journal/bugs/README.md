@@ -473,7 +473,6 @@ The *first audit of the code* is the [hostile reading of `d214d2e`](../open-bugs
 - [N608](N608-a-named-file-was-reaped.md): A file that was saved by `O_TMPFILE` was deleted under its reader.
 - [N609](N609-copied-times-accepted-a-part.md): A writer's own `copystat` let an empty draft replace the good scene.
 - [N690, N691](N690-N691-a-long-queue-was-never-answered.md): A long queue at one file was never answered, and took gigabytes.
-- [N607](N607-a-lost-holder-reads-new-attributes.md): A lost lock's holder reads the next holder's extended attributes.
 - [N973](N973-a-limit-on-real-time-kills-the-node.md): Small writes killed a node that had an `RLIMIT_RTTIME` of zero.
 - [N626, N683, J31](N626-N683-J31-a-loan-spoils-nice.md): `nice(5)` after small writes left a job at -5.
 - [N891](N891-a-hurry-undoes-a-change-of-policy.md): A reader's `sched_setscheduler` was refused or undone while it was hurried.
