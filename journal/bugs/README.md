@@ -494,6 +494,7 @@ The *first audit of the code* is the [hostile reading of `d214d2e`](../open-bugs
 - [N960](N960-guards-grew-without-end.md): Shared locks waited ever longer behind an exclusive waiter.
 - [N964](N964-a-lost-lock-fails-its-waiters.md): A holder's lost lock gives `EIO` to the waiters on its machine. It is open.
 - [N965](N965-a-waiter-with-a-timer-starves.md): A waiter with a fast timer never gets a place in the line. It is open.
+- [N951, N952](N951-N952-lulls-cost-too-much.md): Lulls cost writers and a lone browser too much.
 - [N940](N940-status-hid-standstills.md): Status said only `ok` while calls stood still for minutes.
 - [N694](N694-listing-a-busy-directory.md): Listing a busy directory was slow, and held its writers up.
 - [N696](N696-status-is-degraded-under-load.md): Status says `degraded` under plain load.
