@@ -20,6 +20,8 @@ const CALM_TIME: Duration = Duration::from_secs(40);
 pub struct Patience {
     /// How many times in a row it has run out, and when it last did.
     ran_out: Cell<(u32, Instant)>,
+    /// When an answer last came that the least patience would not have waited for.
+    needed_at: Cell<Instant>,
 }
 
 impl Patience {
@@ -36,8 +38,15 @@ impl Patience {
         }
     }
 
+    /// It is not calm while answers are still late, even if they are now waited for.
+    pub fn note_answer(&self, took: Duration, now: Instant) {
+        if took >= PATIENCE_MIN && self.times_run_out(now) > 0 {
+            self.needed_at.set(now);
+        }
+    }
+
     fn times_run_out(&self, now: Instant) -> u32 {
         let (times, last) = self.ran_out.get();
-        if now - last < CALM_TIME { times } else { 0 }
+        if now - last.max(self.needed_at.get()) < CALM_TIME { times } else { 0 }
     }
 }

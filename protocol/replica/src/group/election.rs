@@ -364,9 +364,13 @@ impl Replica {
 async fn is_leading(rpc: &Rpc, patience: &Patience, question: AreYouLeading, probe_after: Duration) -> bool {
     let leader = question.leader.node;
     let by_connection = async {
-        let answer = rpc.call(leader, &question, patience.time(rpc.host().now())).await;
-        if answer == Err(CallError::TimedOut) {
-            patience.note_run_out(rpc.host().now());
+        let began = rpc.host().now();
+        let answer = rpc.call(leader, &question, patience.time(began)).await;
+        let now = rpc.host().now();
+        match answer {
+            Ok(_) => patience.note_answer(now - began, now),
+            Err(CallError::TimedOut) => patience.note_run_out(now),
+            Err(_) => {}
         }
         answer == Ok(true)
     };
