@@ -71,3 +71,5 @@ With the last design but no window, the rate is 924 and then nothing. With no ad
 - A kill that Linux does not report is noticed within 1.5 s, and not 0.25, once a call has waited for 2 s.
 
 **Not counted:** the recalls that a request sends, at about 4 KiB each, and replies that wait for a slow link. A call by way of a relay is still sent again every 6 s.
+
+The wait for a call in hand has since been [bounded](bugs/N980-N981-N982-N983-finds-beside-the-crowds.md): a request is sent anew after 6 s, and then ever more rarely.

@@ -2011,3 +2011,7 @@ To force it, a library preloaded into QEMU delayed one read of the program by 1 
 
 With `sleep=on` the two tests passed 28 runs of 28, six of them with three guests to a core, and the long one on 6.12 passed once. No limit or scenario changed, and the verdict is in the table above: as strict.
 A busy guest still counts instructions. But a host that stalls an idle guest for longer than a lease can now let that lapse, as in every test on a real cluster. The load of 500 in [sigbus.md](sigbus.md) was not tried.
+
+`elections_die_down_although_all_connections_stay_slow` has since gained the bound of 11 for each seed that its verdict proposes. Its limit on the mean is unchanged.
+
+`a_change_that_waits_for_long_is_sent_once` demanded the endless wait that made [N982](bugs/N980-N981-N982-N983-finds-beside-the-crowds.md). It now allows exactly one copy, in a wait of 13 s where it had 7, in which a copy every 6 s would make two. **That is looser by one copy, and nobody else has judged it.**

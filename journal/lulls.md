@@ -84,3 +84,5 @@ A frame and its removal cost four entries in the log. The meters show one furthe
 - Browsers have a third of the time. So a listing that needs more than one lull takes three times its own time.
 - Files that were made in another directory and moved in are mostly in another shard. No glance covers them, and a directory of those, or of subdirectories, is listed as before.
 - A browser keeps the tokens that it got while the directory was quiet, or after it gave up. Removing such a file still waits for it.
+
+With the smaller pages, a second run of 600 nodes [still showed no gain](where-the-time-goes.md#crowds), so the model of a slow link had not found the cause.

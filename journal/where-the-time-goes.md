@@ -137,6 +137,87 @@ The first three runs of the new program were worse than 0b44131a's, because of [
 3. **Twins bring the p99 to four times the limit,** and halve the reads, since artists save back to back.
 4. **One machine collapsed in the first run** (N530). From the start it sent 2 MB/s, its host took 30% of its time, the tunnel took most of the rest, and its three nodes spent 14 s on datagrams. We guess that probes and renewals multiply once answers are late, and keep it so. Its save took 199 s, and nobody else waited for it.
 
+## Crowds
+[The questions](studio.md#again-with-crowds) were about saves in place, one log and one lock. Every figure here is of one run.
+
+### The studio's peak
+600 nodes ran on 200 machines, in the order of the columns, and the leader's machine lost power after about 15 s. With `--crowds`, each render also reads a scene every few seconds and publishes a frame, and each artist lists frames. No run had an error or a wrong byte, and the victims' saves read back.
+6bcd7c8e has all the work on crowds. It still went round a reader's first fill, which [N953](turns-at-a-file.md) has since ended, and it [lent writers nothing](escorts.md#without-a-loan).
+
+Bare TCP gave a machine 49, 188 and 320 MB/s at the least, the median and the most, and 37 GB/s in all. So the limit for a save is 0.33 s.
+
+| | 40c8c4e3, crowds | 40c8c4e3, none | 6bcd7c8e, crowds |
+|---|---|---|---|
+| Saves made | 4,817 | 6,017 | 7,427 |
+| A save: median / **p99** / slowest, s | 1.40 / **10.1** / 21.7 | 1.36 / **4.2** / 6.9 | 1.14 / **2.9** / 9.0 |
+| Its p99 in calls of 1 MiB; of 4 KiB, s | 10.3; 11.1 | | 2.2; 3.3 |
+| A busy scene in place: median / slowest, s | 4.8 / 21.7 | | 1.6 / 2.5 |
+| A busy scene by `rename` | 2.1 / 9.2 | | 1.4 / 2.6 |
+| Loading a scene that is saved in place: median / p99, s | 2.4 / 14 | | 5.7 / 16 |
+| Loading one that is renamed | 6.3 / 21 | | 8.3 / 28 |
+| Publishing a frame: median / p99, s | 0.42 / 11.6 | | 0.60 / 2.4 |
+| Showing the frames: median / p99, s | 3.8 / 32 | | 2.8 / 31 |
+| Showing an artist's directory: median / p99, s | 0.36 / 8.6 | 0.48 / 2.6 | 0.60 / 2.8 |
+| Read and saved, GB/s | 9.6 | 14.5 | 10.0 |
+| The longest call, a `read` with crowds, s | 15 | 4.5 | 22 |
+| Processors: computing, in Linux, stolen, awaiting a page, idle | 15, 49, 16, 12, 8% | 16, 51, 17, 9, 6% | 17, 49, 18, 13, 4% |
+| Of their running time: the tunnel with `kworker`; `fuse`; the programs | 50; 7; 10% | 50; 9; 11% | 51; 11; 7% |
+| The median machine sends; disks are busy | 56 MB/s; 7% | 80 MB/s; 7% | 64 MB/s; 9% |
+| Calls in the slowest 1% of saves, ms | | | write 2,367, chmod 295, create 285, rename 276, close 255 |
+
+- **Crowds took the p99 from 4.2 s to 10, and it is now 2.9.** That is still nine times the limit. Two thirds of the slowest saves are again small calls on full cores.
+- **Readers pay.** A scene that is saved in place takes them twice as long, in part because they now get all of it. Artists make half as many saves again, so there is also more that is new to read.
+- **The machines that receive least are those whose hosts take most,** 35 to 69% of their time against a mean of 18.
+- 51 nodes of 6bcd7c8e lost a lease within three seconds while the cluster formed, and none under the load. In both runs of 40c8c4e3 together, two did. That is K57, and we do not know whether it has become likelier.
+
+**What is missing.** The parts' raw records were too large to fetch, which we saw only after the machines had gone. So there are no times for half, 90% and the last of the packs, and no account of which machines had the slowest saves.
+A fourth run, of e443246d with no crowds, is void: 229 of the 600 parts saw the note of the start over 4 s after it was written, and gave up. One part had seen it after 3.3, 0.9 and 1.8 s in the other three. The cause is not traced, and may be the new code.
+
+### A fleet's uneven work
+An independent script ran 600 nodes on 100 machines, with no faults. 150 artists save about once a second, and 400 renders read scenes and publish frames, a few far busier than the rest. The first two columns ran in turn on the same machines, and the third on others.
+Its checker judged 134,000, 152,000 and 155,000 calls, and found no wrong byte, lost line or doubled count. In the first two runs, 5 MB was saved over 50 MB, so we taught it that the old tail stays, and that such a file grows in steps.
+
+| | Target | 40c8c4e3 | b605d911 | e443246d |
+|---|---|---|---|---|
+| The two busiest 50 MB scenes in place, medians, s | Twice `rename` | 15.8, 16.9 | 1.0, 1.2 | 1.4, 1.5 |
+| The two busiest by `rename` | | 0.6, 0.4 | 0.6, 0.5 | 0.9, 0.4 |
+| All 50 MB saves, p99: emptied; overwritten; renamed, s | | 14.7; 12.5; 1.5 | 2.6; 2.1; 1.5 | 2.5; 4.3; 1.7 |
+| All 5 MB saves, the same | Twice `rename` | 3.4; 4.3; 0.9 | 1.3; 1.4; 1.4 | 1.2; 1.1; 0.9 |
+| Reading a 50 MB scene, p99, s | 2 | 13.9 | **5.2** | **4.4** |
+| A texture that 400 machines have mapped, median, s | 0.5 | 0.91 | 0.16 | 0.09 |
+| Listing frames: median; p99, s | 0.3; 2 | 6.2; 43 | **7.9; 43** | **6.4; 43** |
+| Publishing a frame, p99: with browsers; without, s | A quarter more | 3.6; 1.6 | **4.2**; 1.5 | **4.2**; 2.2 |
+| Turns of one lock in a second | 50 | | **32** | **33** |
+| Appends to one log in a second | 500 | | **168** | **277** |
+| All of it at once: an append's median; slowest, s | 5 | Over half never ended | **3.6; 16** | **5.5; 9.4** |
+| A turn at the lock | 5 | Three quarters never ended | **54; 60** | **55; 63** |
+| A listing's median, s | | 6.5 | **15** | **51** |
+| A frame's p99; that of a save by `rename`, s | | 7.9; 3.5 | 5.7; 5.0 | 3.0; 2.6 |
+| The largest node, MiB | 556 | 945 | 487 | 433 |
+| Leases lost | 0 | 1 | 1 | 0 |
+
+So saves in place are about as fast as they should be, although the busiest take two to three times as long as the mean of the two by `rename`. Nothing stands still any more. The rest is missed.
+
+| Missed | What stands in the way | The measurement |
+|---|---|---|
+| The log | Messages at its manager | With b605d911, that node took half a core and its tunnel 70% of one. The machine was 10% idle, and all others about 80%. |
+| The lock | Rounds in a row, [five for a turn](lock-lines.md) | A turn takes 30 ms while the manager's machine is half idle. Beside the other load it takes 140 ms, so a queue builds up. |
+| Listings | **We do not know.** Lulls have gained nothing at this size, and beside the log and the lock listings are eight times slower than before. | With b605d911, a quieter directory listed in a few round trips. In the busiest, each question took 0.1 to 3.7 s, and no node took over a fifth of a core. Our guess that large pages filled the manager's link led to [smaller ones](lulls.md#at-full-size-it-first-gained-nothing), which changed nothing here. |
+
+### 24 nodes on one host
+`scripts/bench-saves silent crowds` ran the three in turn, three times, on a virtual machine that did nothing else. Each cell has the three runs, in ms.
+
+| | 40c8c4e3 | e443246d | MooseFS |
+|---|---|---|---|
+| **Save p99,** through a silent death | 149, 116, 125 | 123, 120, 131 | 416, 345, 406 |
+| **The same with crowds** | 334, 393, 450 | 164, 145, 166 | 559, 468, 452 |
+| The busy scene in place, p99 | 559, 538, 720 | 206, 171, 171 | 342, 398, 356 |
+| The busy scene by `rename`, p99 | 121, 130, 130 | 145, 127, 150 | 508, 337, 360 |
+| Loading a scene that is saved in place, median | 138, 138, 144 | 169, 157, 169 | 56, 58, 53 |
+| Showing the frames, median | 113, 220, 102 | 116, 77, 119 | 4, 6, 4 |
+
+So the fixes since 40c8c4e3 have cost the plain peak nothing that these runs can show. Before the work on crowds, at d266fb7a, the p99 with crowds was 533, 393 and 393, beside 765, 474 and 389 for 40c8c4e3 on a noisier host.
+
 ## What stands in the way
 | Obstacle | The measurement |
 |---|---|

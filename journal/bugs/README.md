@@ -495,6 +495,8 @@ The *first audit of the code* is the [hostile reading of `d214d2e`](../open-bugs
 - [N964](N964-a-lost-lock-fails-its-waiters.md): A holder's lost lock gives `EIO` to the waiters on its machine. It is open.
 - [N965](N965-a-waiter-with-a-timer-starves.md): A waiter with a fast timer never gets a place in the line. It is open.
 - [N951, N952](N951-N952-lulls-cost-too-much.md): Lulls cost writers and a lone browser too much.
+- [N920](N920-elections-began-again.md): Elections began again while all connections stayed slow.
+- [N980, N981, N982, N983](N980-N981-N982-N983-finds-beside-the-crowds.md): A killed program outlives a paused node, moves of directories hung, and two sightings.
 - [N940](N940-status-hid-standstills.md): Status said only `ok` while calls stood still for minutes.
 - [N694](N694-listing-a-busy-directory.md): Listing a busy directory was slow, and held its writers up.
 - [N696](N696-status-is-degraded-under-load.md): Status says `degraded` under plain load.

@@ -25,6 +25,9 @@ const PAUSE_MAX: Duration = Duration::from_millis(150);
 const SLOW_FAILURE: Duration = Duration::from_millis(50);
 /// All the calls that wait long for one shard's manager share one check that it still is that.
 const CHECK_INTERVAL: Duration = Duration::from_secs(1);
+/// Some changes of names wait for each other at their managers until one of them is sent anew. So no wait for a call in hand is
+/// endless. Each is this much longer than the last, so that a crowd sends few copies.
+const PATIENCE_GROWTH: u32 = 4;
 const NOBODY: Redirect = Redirect::NotManager { hint: None };
 
 /// Remembers who managed each shard last, which is only a hint.
@@ -46,6 +49,8 @@ pub struct Search<'a> {
     complaint: bool,
     evidence: Evidence,
     claim: Option<Claim>,
+    /// For the next request that stays in hand.
+    patience: Duration,
 }
 
 /// A request that has been sent to a shard's manager, which may take long.
@@ -54,6 +59,7 @@ struct Sent<'a, F> {
     shard: ShardId,
     target: NodeId,
     is_current: F,
+    given_up_at: Instant,
 }
 
 impl Router {
@@ -72,6 +78,7 @@ impl Router {
             complaint: false,
             evidence: Evidence::default(),
             claim: None,
+            patience: ANSWER_TIME_MAX,
         }
     }
 
@@ -100,7 +107,7 @@ impl Search<'_> {
     }
 
     /// Sends `request(complaint)` once, to the likeliest node that has not just failed, after a pause
-    /// if several have. It waits for as long as the manager has the request in hand, and that `is_current`.
+    /// if several have. It waits while the manager has the request in hand and that `is_current`, longer with each attempt.
     pub async fn attempt<R, T>(
         &mut self,
         request: impl Fn(bool) -> R,
@@ -137,6 +144,9 @@ impl Search<'_> {
         let began = view.host().now();
         let reply = self.send(target, referral, &request(self.complaint), &is_current).await;
         self.evidence.note_attempt(target, view.host().now() - began, reply.as_ref().err().copied());
+        if view.host().now() - began >= self.patience {
+            self.patience *= PATIENCE_GROWTH;
+        }
         match reply {
             Ok(Err(Redirect::NotManager { .. })) => {}
             Ok(_) => window.note_answer(view.host().now() - began),
@@ -176,6 +186,7 @@ impl Search<'_> {
         is_current: impl Fn() -> bool,
     ) -> Result<R::Reply, CallError> {
         let view = &self.router.view;
+        let given_up_at = view.host().now() + self.patience;
         let call = pin!(async {
             match referral {
                 // A manager that its replicas can reach and we cannot is called through one of them.
@@ -183,7 +194,8 @@ impl Search<'_> {
                     view.rpc().call_via(replica, manager, request, ANSWER_TIME_MAX).await
                 }
                 _ if view.map().allows(Level(9)) && !larkfs_base::planted("late-calls-are-repeated") => {
-                    let sent = Sent { router: self.router, shard: self.shard, target, is_current };
+                    let sent =
+                        Sent { router: self.router, shard: self.shard, target, is_current, given_up_at };
                     view.rpc().call_while_in_hand(target, request, ANSWER_TIME_MAX, &sent).await
                 }
                 _ => view.rpc().call(target, request, ANSWER_TIME_MAX).await,
@@ -289,6 +301,7 @@ impl<F: Fn() -> bool> Waits for Sent<'_, F> {
         let known = self.router.managers.borrow().get(&self.shard).copied();
         known.is_none_or(|it| it == self.target)
             && self.router.view.is_responsive(self.target)
+            && self.router.view.host().now() < self.given_up_at
             && (self.is_current)()
     }
 }

@@ -178,17 +178,17 @@ fn a_flood_at_one_directory_holds_up_no_other_file_of_its_manager() {
 }
 
 #[test]
-fn a_change_that_waits_for_long_is_sent_once() {
+fn a_change_that_waits_for_long_is_sent_again_only_once() {
     let Crowd { world, ws, .. } = Crowd::new(97, 1);
     ws[STORES].run(async |fs| create(fs, 0).await);
     for store in &ws[..STORES] {
-        store.computer.set_disk_latency(7 * SECOND);
+        store.computer.set_disk_latency(13 * SECOND);
         store.computer.steady_disk();
     }
     let (began, before) = (world.now(), total(&ws, "manager_changes") - total(&ws, "client_submits"));
     ws[STORES].run(async |fs| create(fs, 1).await);
-    assert!(world.now() - began >= 7 * SECOND);
-    assert_eq!(total(&ws, "manager_changes") - total(&ws, "client_submits"), before);
+    assert!(world.now() - began >= 13 * SECOND);
+    assert_eq!(total(&ws, "manager_changes") - total(&ws, "client_submits"), before + 1);
 }
 
 #[test]
