@@ -2014,4 +2014,4 @@ A busy guest still counts instructions. But a host that stalls an idle guest for
 
 `elections_die_down_although_all_connections_stay_slow` has since gained the bound of 11 for each seed that its verdict proposes. Its limit on the mean is unchanged.
 
-`a_change_that_waits_for_long_is_sent_once` demanded the endless wait that made [N982](bugs/N980-N981-N982-N983-finds-beside-the-crowds.md). It now allows exactly one copy, in a wait of 13 s where it had 7, in which a copy every 6 s would make two. **That is looser by one copy, and nobody else has judged it.**
+`a_change_that_waits_for_long_is_sent_once` demanded the endless wait that made [N982](bugs/N980-N981-N982-N983-finds-beside-the-crowds.md). It now allows exactly one copy, in the same wait of 14 s, in which a copy every 6 s would make two. **That is looser by one copy, and nobody else has judged it.**

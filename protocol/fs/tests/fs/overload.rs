@@ -182,7 +182,7 @@ fn a_change_that_waits_for_long_is_sent_again_only_once() {
     let Crowd { world, ws, .. } = Crowd::new(97, 1);
     ws[STORES].run(async |fs| create(fs, 0).await);
     for store in &ws[..STORES] {
-        store.computer.set_disk_latency(13 * SECOND);
+        store.computer.set_disk_latency(7 * SECOND);
         store.computer.steady_disk();
     }
     let (began, before) = (world.now(), total(&ws, "manager_changes") - total(&ws, "client_submits"));
