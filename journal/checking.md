@@ -2015,3 +2015,5 @@ A busy guest still counts instructions. But a host that stalls an idle guest for
 `elections_die_down_although_all_connections_stay_slow` has since gained the bound of 11 for each seed that its verdict proposes. Its limit on the mean is unchanged.
 
 `a_change_that_waits_for_long_is_sent_once` demanded the endless wait that made [N982](bugs/N980-N981-N982-N983-finds-beside-the-crowds.md). It now allows exactly one copy, in the same wait of 14 s, in which a copy every 6 s would make two. **That is looser by one copy, and nobody else has judged it.**
+
+L18's case `copy_waits` failed once in `make test`. It had `forget` run for two stopped nodes as soon as status said `degraded`, and ignored the refusal for the second, which still counted as up 3 s later. It now waits until each is forgotten, and demands the same afterwards. Why the second was so late is not traced, and nobody else has judged the change.

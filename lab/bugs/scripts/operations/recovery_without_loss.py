@@ -109,8 +109,9 @@ def copy_waits():
         (data(0) / "origin").unlink()
         start(0)
     await_verdict("degraded")
-    larkfs("forget", "node-5")
-    larkfs("forget", "node-6")
+    # Status is degraded once one of them is down, and the other is refused until its own lease has ended.
+    for name in ("node-5", "node-6"):
+        require(lambda name=name: larkfs("forget", name) == 0, f"forgetting {name}")
     start(7, 8)
 
 
