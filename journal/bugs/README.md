@@ -512,7 +512,7 @@ The *first audit of the code* is the [hostile reading of `d214d2e`](../open-bugs
 - [N723](N723-an-open-file-escapes-its-quota.md): After a restart, an open file escaped its quota.
 - [N812, N873](N812-N873-a-purge-dropped-pinned-pages.md): A purge dropped pages that a direct read had pinned.
 - [N874](N874-a-kill-can-still-lose-direct-input.md): On older kernels, a killed program can still lose another's direct input. It is open.
-- [N974](N974-a-store-saves-part-of-a-killed-write.md): A store saves one page of a killed write. It is open.
+- [N974](N974-a-store-saves-part-of-a-killed-write.md): A store saved one page of a killed write.
 - [N963](N963-a-restart-refuses-a-page.md): A restart gives `SIGBUS` for a page that never changed. It is open.
 - [N871, N872](N871-N872-the-bar-refused-needlessly.md): The bar refused calls that could have waited.
 - [N726](N726-a-copy-is-refused-after-a-stop.md): `copy_file_range` gives `EPERM` after a clean stop and start.

@@ -5,8 +5,10 @@ use std::future::pending;
 use std::ops::Range;
 use std::rc::Rc;
 
+use futures::future::{Either, select};
 use larkfs_base::Bytes;
 use larkfs_fs::{Attr, Lock, LockFamily, LockOwner, Seek, XattrMode};
+use larkfs_host::Signal;
 use larkfs_vfs::Payload::InMemory;
 use larkfs_vfs::{
     AllocateMode, AttrChange, Error, Fh, Keeper, OpenFlags, OpenReply, Origin, ReadInto, Result, SystemCall,
@@ -51,6 +53,8 @@ pub struct File {
     buffers: Option<Box<File>>,
     /// See [`File::write_and_be_killed`].
     is_writer_killed: Cell<bool>,
+    /// See [`File::kill_writer_in_hand`].
+    kill_in_hand: Signal,
     /// See [`File::fault_after`].
     present_bytes: Cell<usize>,
 }
@@ -65,6 +69,7 @@ impl Drop for File {
                 is_closed: true,
                 buffers: None,
                 is_writer_killed: Cell::new(false),
+                kill_in_hand: Signal::default(),
                 present_bytes: self.present_bytes.clone(),
             };
             self.opened.linux.host.spawn(async move { _ = file.close().await });
@@ -94,6 +99,7 @@ impl File {
             is_closed: false,
             buffers: None,
             is_writer_killed: Cell::new(false),
+            kill_in_hand: Signal::default(),
             present_bytes: usize::MAX.into(),
         }
     }
@@ -304,6 +310,11 @@ impl File {
         assert_eq!(self.write(offset, data).await, Err(Error::Interrupted));
     }
 
+    /// Kills the thread of the cached write whose request the node has now.
+    pub fn kill_writer_in_hand(&self) {
+        self.kill_in_hand.notify();
+    }
+
     /// A write whose system call the node cannot look at.
     pub async fn write_unseen(&self, offset: u64, data: impl Into<Bytes>) -> Result<()> {
         self.write_with(SystemCall::UNSEEN, self.opened.flags.append, Some(offset), data.into()).await
@@ -427,7 +438,16 @@ impl File {
             inode.is_partly_expired.set(true);
             Err(Error::Interrupted)
         } else {
-            thread.ask(async |vfs, origin| vfs.write(origin, inode.vnode, fh, at, piece(), flags).await).await
+            let serve = async |vfs: &Vfs, origin| {
+                let write = Box::pin(vfs.write(origin, inode.vnode, fh, at, piece(), flags));
+                match select(write, self.kill_in_hand.notified()).await {
+                    Either::Left((written, _)) => written,
+                    Either::Right((_, write)) => {
+                        vfs.end_killed_write(inode.vnode, write).await.unwrap_or(Err(Error::Interrupted))
+                    }
+                }
+            };
+            thread.ask(serve).await
         };
         written.inspect_err(|_| pages.iter().for_each(|(page, _)| page.is_filled.set(false)))?;
         Ok(len as u64)

@@ -13,6 +13,7 @@
 //! | `cuts` | Keeping cached writes from the page that a lower size clears. |
 //! | `followers` | Taking a file's last page from its readers before a direct write does. |
 //! | `holes` | Keeping a new hole out of the pages until its caller has cleared them. |
+//! | `kills` | Ending a cached write whose caller is killed. |
 //! | `order` | Keeping a write in sight once a reader here has seen it. |
 //! | `pauses` | Keeping calls from beginning, so that a token goes between two of them. |
 //! | `pieces` | Keeping the pieces of a write together. |
@@ -31,6 +32,7 @@ mod copies;
 mod cuts;
 mod followers;
 mod holes;
+mod kills;
 mod order;
 mod originals;
 mod partings;
@@ -67,6 +69,7 @@ use self::cuts::Cuts;
 use self::followers::Followers;
 pub use self::holes::AllocateMode;
 use self::holes::Clearing;
+use self::kills::{KILLED, Kill, unless_killed};
 use self::order::Order;
 use self::originals::Originals;
 use self::pauses::Pauses;
@@ -120,6 +123,7 @@ pub(crate) struct Writing {
     pub former_ends: FormerEnds,
     /// A write has found the file longer than the kernel has it, and no `stat` has seen that mended.
     pub is_behind_others: Cell<bool>,
+    kill: Kill,
     /// Of the last write, if its caller may yet drop those pages and then raise the size.
     pub last_aim: RefCell<Range<u64>>,
     pub noted_aim: Cell<Option<Noted>>,
@@ -169,37 +173,36 @@ impl Vfs {
         let (pages, len) = (self.pages.of(vnode).ok_or(Error::Unusable)?, data.len() as u64);
         let (aim, is_cached) = (offset..offset + len, !flags.direct);
         let _shown = pages.writing.order.begin(is_cached.then(|| aim.clone()));
+        let kill = is_cached.then(|| pages.writing.kill.begin(aim.clone(), self.lapses_under_map(vnode)));
         self.note_write(&pages, fh, origin.thread, offset).await;
         let _changing = pages.begin_change();
         let _locked = pages.writing.former_ends.begin_request();
         self.note_locked(vnode);
         let _arriving = is_cached.then(|| {
             pages.writing.remnants.note_cached_write();
-            (
-                pages.begin_write(aim.clone()),
-                Stores::ignore(&pages, aim.clone()),
-                pages.writing.strays.begin(origin, aim.clone(), flags.append),
-            )
+            (pages.begin_write(aim.clone()), pages.writing.strays.begin(origin, aim.clone(), flags.append))
         });
+        let mut ignoring = is_cached.then(|| Stores::ignore(&pages, aim.clone()));
         let _held = flags.direct.then(|| pages.writing.strays.hold_safely());
         self.client.note_author(fh.handle(), origin.thread).await;
-        let unanswered = scopeguard::guard((), |()| match is_cached {
-            true => self.purge(&pages),
-            false => self.host.spawn(pages.sweep(aim.clone())),
+        let unanswered = scopeguard::guard((), |()| {
+            if flags.direct {
+                self.host.spawn(pages.sweep(aim.clone()))
+            }
         });
         let old_end =
             pages.writing.former_ends.lowest().unwrap_or(u64::MAX).min(*self.kernel_sizes(vnode).start());
         let stale_if_refused = is_cached.then(|| offset.min(old_end)..aim.end);
         let (mut stale, mut _overwriting) = (stale_if_refused.clone(), None);
         let (mut growing, mut overtaken, mut must_be_announced) = (None, None, false);
-        let written: Result<()> = async {
+        let written = unless_killed(kill, async {
             let vet = is_cached.then(|| pages.writing.cuts.vet(offset));
             self.foresee_growth(&pages, aim.end).await;
             let (data, _share) = self.admit(origin.uid, data).await?;
             vet.map_or(Ok(()), |vet| vet(&data))?;
             match is_cached && !self.may_append(origin, &pages, offset).await {
                 true => pages.writing.order.show(offset, &data),
-                false => pages.writing.order.withdraw(),
+                false => _ = pages.writing.order.withdraw(),
             }
             match self.check_quota_above(vnode, Quotas::OPEN_FILE_GRACE).await {
                 Err(_) if larkfs_base::planted("quotas-drop-accepted-bytes") => return Ok(()),
@@ -331,11 +334,15 @@ impl Vfs {
                 must_be_announced = true;
             }
             Ok(())
-        }
+        })
         .await;
         pages.writing.pauses.first_piece.update(|it| it.filter(|_| written.is_ok()));
-        if written.is_err() {
-            pages.writing.order.withdraw();
+        if written.is_err()
+            && let Some(shown) = pages.writing.order.withdraw()
+            && is_cached
+            && written == Err(KILLED)
+        {
+            Box::pin(self.forget_killed_write(&pages, fh, offset, shown, &mut ignoring)).await;
         }
         // Linux leaves a refused write's bytes in mappings, and would take them for stores if their page is dirty.
         stale = stale.or((is_cached && written.is_err()).then(|| aim.clone()));

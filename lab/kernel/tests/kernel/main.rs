@@ -13,6 +13,7 @@ mod handles;
 mod held_back;
 mod holes;
 mod journals;
+mod kills;
 mod loads;
 mod lock_crowds;
 mod long_waits;

@@ -27,6 +27,9 @@ impl Vfs {
         pages: &Rc<FilePages>,
         bytes: Range<u64>,
     ) -> impl Future<Output = ()> + use<> {
+        if bytes == WHOLE_FILE {
+            pages.writing.kill.note_recall();
+        }
         let has_witnesses = pages.may_have_stores() && bytes == WHOLE_FILE;
         let (vfs, pages, swept) = (self.shared(), pages.clone(), pages.sweep(bytes));
         async move {

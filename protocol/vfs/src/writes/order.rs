@@ -38,7 +38,7 @@ impl Order {
     /// For each write. Nothing of it is laid over a fill once the result has been dropped.
     pub(super) fn begin(&self, cached: Option<Range<u64>>) -> impl Drop {
         self.write.replace(cached.map(|aim| (aim, None)));
-        scopeguard::guard((), |()| self.withdraw())
+        scopeguard::guard((), |()| _ = self.withdraw())
     }
 
     pub(super) fn show(&self, offset: u64, bytes: &Bytes) {
@@ -46,9 +46,9 @@ impl Order {
         self.changed.notify();
     }
 
-    /// The write has failed, or may land elsewhere.
-    pub(super) fn withdraw(&self) {
-        self.write.take().inspect(|_| self.changed.notify());
+    /// The write has failed, or may land elsewhere. Returns its bytes, if they were being shown.
+    pub(super) fn withdraw(&self) -> Option<Bytes> {
+        self.write.take().inspect(|_| self.changed.notify())?.1
     }
 
     fn is_in(&self, bytes: &Range<u64>) -> bool {

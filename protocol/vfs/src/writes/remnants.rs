@@ -19,7 +19,8 @@ use std::rc::Rc;
 use std::time::Duration;
 
 use futures::FutureExt;
-use futures::future::Shared;
+use futures::future::{Shared, select};
+use larkfs_base::Instant;
 use larkfs_host::Budget;
 
 use super::Turns;
@@ -36,6 +37,8 @@ use crate::vfs::Vfs;
 const PURGES_AT_ONCE_MAX: usize = 32;
 /// Longer than a killed program mostly takes to close its files.
 const SUSPECTED_FOR: Duration = Duration::from_secs(1);
+/// A killed program waits so long for a purge, which may be waiting for other machines.
+const EXIT_DELAY_MAX: Duration = Duration::from_secs(3);
 const LOOK_INTERVAL: Duration = Duration::from_millis(5);
 /// At one look, the errand may only be passing some other lock.
 const LOOKS_AT_LOCK_MIN: u32 = 2;
@@ -76,6 +79,7 @@ pub(crate) struct Remnants {
     /// One of them has yet to begin, and so serves for any further request that is missing.
     is_purge_due: Cell<bool>,
     last_purge: Cell<Option<Shared<Finished>>>,
+    last_purge_due_at: Cell<Instant>,
     turn: Turns,
     /// The offsets of the doubted pages that a sweep has gone round. A drop is waiting for each.
     skipped: RefCell<BTreeSet<u64>>,
@@ -187,6 +191,15 @@ impl Vfs {
         remnants.purged().await
     }
 
+    /// Comes before a killed program's `close` is given up. In a lapse the keeper drops the pages.
+    pub async fn await_purge(&self, vnode: Vnode) {
+        let Some(pages) = self.pages.of(vnode) else { return };
+        let remnants = &pages.writing.remnants;
+        let (purged, lapsed) = (pin!(remnants.purged()), pin!(self.until_lapse()));
+        let give_up_at = remnants.last_purge_due_at.get() + EXIT_DELAY_MAX;
+        let _or_it_ends_first = self.host.until(give_up_at, select(purged, lapsed)).await;
+    }
+
     pub(super) fn purge(&self, pages: &Rc<FilePages>) {
         if !self.may_have_cached_writer(pages) {
             return;
@@ -199,6 +212,7 @@ impl Vfs {
             return;
         }
         remnants.purges.update(|count| count + 1);
+        remnants.last_purge_due_at.set(self.host.now());
         let (vfs, pages) = (self.shared(), pages.clone());
         let purged = self.detach(async move {
             let remnants = &pages.writing.remnants;
