@@ -1,6 +1,6 @@
 # N980 to N983: what the checks after the work on crowds found
 
-N982 is fixed. The others are open, and no cure has been tried.
+N982 and [N983](N983-a-restart-marked-every-open-file.md) are fixed.
 
 **N980: a killed program outlives a paused node.** An independent check of the promises found it. Six of eight busy programs did not end until the node went on, and five of eight at 5d8b73bc. By reading, the keeper passes over a request that the node holds before it asks whether its caller has gone (`keeper/stand_in.rs`).
 It could refuse such a look at once. A change must first be kept from landing later. The case is `killed_program_outlives_a_paused_node.py`.
@@ -12,6 +12,3 @@ By reading, an append that comes after `place_appends` in `fs/reader.rs` is pain
 The circle is old: at 5d8b73bc one run of 20 had a call of 6.45 s, since a request that was sent anew after 6 s broke it. [Waiting for a call in hand](../a-managers-bounds.md) took that way out away. We first blamed the host's load, and misread 21 passes as 24.
 Now no such wait is endless: a request is sent anew after 6 s, then after 24 s, and so on. All of 48 runs then ended, two of them with a call of 6.5 s. The cost is one copy of each request that waits over 6 s, which has not been tried at full size.
 Which requests form the circle is not traced, so its 6 s stay open as H26. Only N53's case shows the hang, in about one run of twelve.
-
-**N983: a drill met an `EIO` that its checker does not excuse.** That was in the same run, with `larkfs-lab check` and the seed 6479987929298704650. A node that had just come back from an old disk wrote a draft through `O_RDWR`, renamed it and kept it open. Another machine moved the file, the node died 7 s later, and the next move gave `EIO`.
-B9 has that error for a file that was written so, but the checker excuses it only if the node has read the file, and the record has no such read. Why the mark stayed is not known. The checker is unchanged.

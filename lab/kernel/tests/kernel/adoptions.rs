@@ -74,3 +74,35 @@ fn a_crash_while_a_file_is_being_marked_leaves_it_whole() {
         assert_is_whole(scene, file);
     });
 }
+
+/// Returns what a rename elsewhere gives once the node has crashed twice. `between` runs under the second node.
+fn rename_after_two_crashes(
+    before: impl AsyncFnOnce(&File) + 'static,
+    between: impl AsyncFnOnce(&File) + 'static,
+) -> bool {
+    let (world, stations) = cluster_on(Settings::default(), Computer::system);
+    let (world, here, there) = (&world, &stations[HERE], &stations[0]);
+    let (program, is_last) = (here.linux.program(0), Cell::default());
+    let scene = &Scene { world, here, there, program, path: "file", step: 0, is_last };
+    let file = open_saved(scene);
+    here.on(&file, before);
+    kill_node(scene);
+    let _node = start_node(scene);
+    world.run_for(LEASE_ENDS);
+    here.on(&file, between);
+    kill_node(scene);
+    world.run_for(LEASE_ENDS);
+    scene.finish(start_as(there, 0, async |it| it.rename("file", "moved", RenameMode::Replace).await)).is_ok()
+}
+
+#[test]
+fn a_file_that_had_no_pages_is_not_marked_by_the_next_node() {
+    assert!(rename_after_two_crashes(async |_| {}, async |_| {}));
+}
+
+#[test]
+fn one_that_has_pages_under_either_node_is() {
+    let read = async |file: &File| drop(file.read(0, 100).await.unwrap());
+    assert!(!rename_after_two_crashes(read, async |_| {}), "read under the first");
+    assert!(!rename_after_two_crashes(async |_| {}, read), "read under the second");
+}

@@ -67,7 +67,11 @@ impl Client {
                     files.opened(handle).iter().for_each(|opened| opened.set_failure(Some(error)));
                 }
                 Note::Written { ino, has_unsaved, is_marked, basis } => {
-                    files.file(ino).inspect(|file| file.tenure.inherit(basis, is_marked, !has_unsaved));
+                    if let Some(file) = files.file(ino) {
+                        file.tenure.inherit(basis, is_marked, !has_unsaved);
+                        // The mark comes before the first page that a program could store to.
+                        file.has_pages.set(is_marked || has_unsaved || files.mappers(&file).is_empty());
+                    }
                     if has_unsaved {
                         whole.remove(&ino)
                     } else {
