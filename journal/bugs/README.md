@@ -417,6 +417,7 @@ The *first audit of the code* is the [hostile reading of `d214d2e`](../open-bugs
 - [N644 and N783](N644-N783-an-import-could-not-read-back.md): An import did not read back what the stores have.
 - [N646 and N784](N646-N784-an-import-opened-or-emptied-a-show.md): An import opened a closed show, or emptied its copy.
 - [N645 and N737](N645-N737-a-restart-ended-the-node.md): A restart ended the node.
+- [J5](J5-a-founder-founded-twice.md): A founder with an empty disk founded a second cluster.
 - [N648](N648-new-dropped-the-files-join.md): `new` by a variable dropped the file's `join`.
 - [N616](N616-no-thread-to-be-had.md): A quiet node panicked if it could start no thread.
 - [N604](N604-a-restore-met-its-own-change.md): A restore met its own change.
@@ -496,7 +497,8 @@ The *first audit of the code* is the [hostile reading of `d214d2e`](../open-bugs
 - [N965](N965-a-waiter-with-a-timer-starves.md): A waiter with a fast timer never gets a place in the line. It is open.
 - [N951, N952](N951-N952-lulls-cost-too-much.md): Lulls cost writers and a lone browser too much.
 - [N920](N920-elections-began-again.md): Elections began again while all connections stayed slow.
-- [N980, N981, N982, N983](N980-N981-N982-N983-finds-beside-the-crowds.md): A killed program outlives a paused node, moves of directories hung, and two sightings.
+- [N980, N981, N982](N980-N981-N982-N983-finds-beside-the-crowds.md): A killed program outlives a paused node, a follower read an append at the wrong place, and moves of directories hung.
+- [N983](N983-a-restart-marked-every-open-file.md): A restart marked every file that was open with `O_RDWR`.
 - [N940](N940-status-hid-standstills.md): Status said only `ok` while calls stood still for minutes.
 - [N694](N694-listing-a-busy-directory.md): Listing a busy directory was slow, and held its writers up.
 - [N696](N696-status-is-degraded-under-load.md): Status says `degraded` under plain load.

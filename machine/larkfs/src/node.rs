@@ -4,7 +4,9 @@
 //! operator's command, or news from the node.
 
 mod answers;
+mod beside_config;
 mod disk_watch;
+mod founder;
 pub mod fstab;
 pub mod home;
 mod inbox;
@@ -90,7 +92,9 @@ pub fn run(options: NodeOptions) -> Result<()> {
     let (mut is_serving, mut has_started, mut restart) = (false, false, None);
     let history_server = Server::new(&baton, |parts| Some(parts.node.get()?.history().clone()));
     let mut trimmer = memory::Trimmer::default();
+    let mut founders_note = founder::note_of(&options);
     let outcome = loop {
+        founder::write_once_joined(&mut founders_note, &disk);
         trimmer.trim_if_quiet();
         fit_cache(&baton);
         inbox.listen(&*disk);

@@ -21,6 +21,8 @@ pub enum Entry {
 #[derive(Debug, Clone)]
 pub struct Settings {
     pub entry: Entry,
+    /// The machine has been in a cluster, so an empty disk is a replaced one. It founds nothing, and waits for a member to call.
+    pub has_founded: bool,
     /// For people to know the node by. It need not be unique.
     pub name: String,
     // Off by default, since only the operator knows the zones. Set it where machines share a switch or a
@@ -42,6 +44,7 @@ impl Settings {
     pub fn new(entry: Entry, name: impl Into<String>, capacity_bytes: u64) -> Settings {
         Settings {
             entry,
+            has_founded: false,
             name: name.into(),
             zone: None,
             role: Role::Store,

@@ -7,10 +7,12 @@
 //! the disk that it has run on. A new image wipes that table, and a disk that fails to mount does not.
 
 use std::fs;
-use std::io::{self, Write};
+use std::io;
 use std::path::{Path, PathBuf};
 
 use anyhow::{Result, bail};
+
+use super::beside_config;
 
 const FSTAB: &str = "/etc/fstab";
 const MOUNTS: &str = "/proc/self/mounts";
@@ -41,13 +43,7 @@ pub fn remember_disk(data: &Path, config: &Path) -> io::Result<()> {
         "# larkfs does not start unless a disk is mounted here.\ndisk {}\n",
         disk.to_string_lossy().replace(' ', "\\040")
     );
-    if read(&table).is_ok_and(|listed| listed == text) {
-        return Ok(());
-    }
-    let mut file = fs::File::create(table)?;
-    file.write_all(text.as_bytes())?;
-    file.sync_all()?;
-    fs::File::open(beside)?.sync_all()
+    beside_config::write(&table, &text)
 }
 
 /// How many names the mount point of `data` has, which is a canonical path.
@@ -74,9 +70,7 @@ fn disk_of(data: &Path, mounts: &str) -> Option<PathBuf> {
 }
 
 fn own_table(config: &Path) -> PathBuf {
-    let mut name = config.as_os_str().to_owned();
-    name.push(".disk");
-    name.into()
+    beside_config::path(config, "disk")
 }
 
 fn read(table: &Path) -> io::Result<String> {

@@ -9,7 +9,7 @@ use larkfs_net::{Network, Threads};
 use larkfs_node::{Config, Lodging};
 use larkfs_runtime::DataDirectory;
 
-use super::{fstab, home, needs, port};
+use super::{founder, fstab, home, needs, port};
 use crate::control::Listener;
 use crate::options::NodeOptions;
 use crate::{address, key_file};
@@ -52,6 +52,7 @@ impl Site {
         let http = options.http.map_or(Ok(None), |at| port::bind_http(at, is_member))?;
 
         let mut config = options.config(&disk, seeds)?;
+        config.settings.has_founded = founder::has_founded(options, is_member);
         let (path, depth) = (disk.path().as_os_str().as_encoded_bytes(), fstab::mount_depth(disk.path()));
         config.settings.lodging = Lodging::new(home::hardware().as_deref(), path, depth)
             .bound_from(fstab::source_depth(disk.path()));

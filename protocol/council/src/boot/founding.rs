@@ -40,9 +40,12 @@ pub fn answer_as_empty(rpc: &Rpc, would_found: bool) -> impl Drop {
 }
 
 /// For an empty disk. Returns the address of a member, or `None` if this node is to found the cluster.
-pub async fn look_for_cluster(rpc: &Rpc, peers: &[SocketAddr]) -> Option<SocketAddr> {
-    let _answering = answer_as_empty(rpc, true);
+pub async fn look_for_cluster(rpc: &Rpc, peers: &[SocketAddr], may_found: bool) -> Option<SocketAddr> {
+    let _answering = answer_as_empty(rpc, may_found);
     rpc.host().sleep(RENEWAL_INTERVAL * 2).await;
+    while !may_found && rpc.sought_by().is_none() {
+        rpc.host().sleep(ASKING_PAUSE).await;
+    }
     ask_peers(rpc, peers).await
 }
 
