@@ -107,7 +107,7 @@ class Gust(Worker):
         fits = record["fits"]
         if not fits or fits[1] < max(record["low"], record["own"], record["seen"]) or fits[0] > record["high"]:
             record["got"] = what
-        elif writer != self.node and how not in ("mmap", "sendfile", "copy") and fits[0] > b.seen[slot]:
+        elif writer != self.node and fits[0] > b.seen[slot]:
             b.seen[slot] = fits[0]
         self.log(record)
 
