@@ -2017,3 +2017,7 @@ A busy guest still counts instructions. But a host that stalls an idle guest for
 `a_change_that_waits_for_long_is_sent_once` demanded the endless wait that made [N982](bugs/N980-N981-N982-N983-finds-beside-the-crowds.md). It now allows exactly one copy, in the same wait of 14 s, in which a copy every 6 s would make two. **That is looser by one copy, and nobody else has judged it.**
 
 L18's case `copy_waits` failed once in `make test`. It had `forget` run for two stopped nodes as soon as status said `degraded`, and ignored the refusal for the second, which still counted as up 3 s later. It now waits until each is forgotten, and demands the same afterwards. Why the second was so late is not traced, and nobody else has judged the change.
+
+`the_doctor_needs_no_options` in `packaging/test` failed on every virtual machine, since the doctor has a note for those. It now allows that one subject with that one grade, and nothing else.
+
+`gale_check.py` excused every look that went backwards by a mapping, a copy or `getcwd`, and `gale.py` did not count what such a look had seen. Both excuses are gone. A run of 228,576 calls with six faults then had no such look. A pause of 0.3 s at the right moment does show one, which is N1001.
