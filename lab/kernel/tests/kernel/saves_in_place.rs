@@ -491,3 +491,22 @@ fn readers_in_line_between_writers_sit_out_one_turn() {
     let longest = waits.iter().filter_map(|it| it.0.take()).max();
     assert!(longest < Some(Duration::from_secs(2)), "{longest:?}");
 }
+
+/// N1020. It rests for longer than readers keep a file.
+#[test]
+fn a_reader_that_computes_gets_on_beside_an_endless_writer() {
+    let studio = Studio::new(1);
+    let (path, host) = (studio.new_scene(PAGE), studio.readers()[0].computer.host());
+    studio.keep_writing(studio.saver(), path, 64 * KIB, Duration::from_millis(30));
+    studio.world.run_for(Duration::from_secs(2));
+    let began = studio.world.now();
+    studio.readers()[0].run(async move |it| {
+        let file = it.open(path, OpenFlags::default()).await.unwrap();
+        for offset in (0..2 * MIB).step_by(64 * KIB) {
+            assert!(file.read(offset as u64, 64 * KIB).await.unwrap() == vec![2; 64 * KIB]);
+            host.sleep(Duration::from_millis(30)).await;
+        }
+    });
+    let took = studio.world.now() - began;
+    assert!(took < Duration::from_secs(6), "32 reads took {took:?}");
+}

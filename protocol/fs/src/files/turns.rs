@@ -26,6 +26,8 @@ const CREDIT_PER_WAIT: u32 = 2;
 /// A thread on an overloaded machine can lack a core for a good part of this. One that has stopped holds nobody up for longer.
 const REST_MAX: Duration = Duration::from_millis(500);
 const TURN_MAX: Duration = Duration::from_secs(1);
+/// A save that may be endless, and has been cut, keeps readers only for so many times as long as they kept it.
+const TURN_PER_WAIT: u32 = 3;
 /// For a save that will soon end. Readers wait for a lease too if its writer dies, and no call may wait for five seconds.
 const LONG_TURN_MAX: Duration = Duration::from_millis(4750).saturating_sub(lease_times::ENDED_AFTER_DEATH);
 /// Readers that have sat out a turn and then a manager's death may still be waiting for so long after its beginning.
@@ -61,6 +63,8 @@ struct Save {
     written_bytes: u64,
     /// Without a further write, it counts as resting from then on.
     rests_at: Instant,
+    /// How long it last waited to get its token back.
+    cost_of_cut: Option<Duration>,
 }
 
 #[derive(Clone, Copy, Default)]
@@ -110,11 +114,12 @@ impl Turns {
 
     /// The Write token has come, for which a program has waited.
     pub fn note_writers_wait(&self, wait: Duration, now: Instant) {
-        self.credit(wait * CREDIT_PER_WAIT, now, |_| {});
+        let note_cut = |save: &mut Save| save.cost_of_cut = Some(wait).filter(|_| save.written_bytes > 0);
+        self.credit(wait * CREDIT_PER_WAIT, now, note_cut);
     }
 
     fn credit(&self, credit: Duration, now: Instant, change: impl FnOnce(&mut Save)) {
-        let new = Save { began: now, replaced_bytes: 0, written_bytes: 0, rests_at: now };
+        let new = Save { began: now, replaced_bytes: 0, written_bytes: 0, rests_at: now, cost_of_cut: None };
         let mut save = self.save.get().unwrap_or(new);
         save.rests_at = (save.rests_at.max(now) + credit).min(now + REST_MAX);
         change(&mut save);
@@ -180,7 +185,11 @@ impl Turn<'_> {
     pub fn end(&self) -> Instant {
         let save = self.turns.save.get().filter(|_| self.turns.saves_ended.get() == self.saves_ended);
         let Some(save) = save else { return self.began };
-        save.rests_at.min(self.began + if save.will_end(self.began) { LONG_TURN_MAX } else { TURN_MAX })
+        let longest = match save.will_end(self.began) {
+            true => LONG_TURN_MAX,
+            false => save.cost_of_cut.map_or(TURN_MAX, |cost| TURN_MAX.min(cost * TURN_PER_WAIT)),
+        };
+        save.rests_at.min(self.began + longest)
     }
 }
 
