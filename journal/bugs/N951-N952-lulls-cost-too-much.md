@@ -15,6 +15,7 @@ A cure would count the writers' turn from the held change's commit, or have a no
 
 A listing that outlasts one lull sleeps through the writers' turn, although the one change that was held took 3 ms. A cure would end that turn once no change has waited for some milliseconds.
 
-Neither cure has been tried. The figures are of b605d911, on loopback.
+Neither cure has been tried, and they pull against each other: a mover that is held in one directory is idle in the other, whose turn would then end at once.
+Undoing lulls was weighed. It would bring back the writers that stand still for one slow browser, which is worse than either. The figures are of b605d911, on loopback.
 
 **Tests.** The cases `lulls_add_up.py` and `lone_listing_is_slower.py`.

@@ -5,7 +5,7 @@
 
 use larkfs_host::rpc::Claim;
 
-use crate::{Change, Marking, Purpose, Query};
+use crate::{Change, Marking, Purpose, Query, TurnReach};
 
 enum Kind {
     /// It waits for no other node.
@@ -22,6 +22,10 @@ enum Kind {
     Read,
     Write,
     Lock,
+    /// A mover takes these in order, and keeps each while it waits for the next.
+    PartOfTree,
+    Directory,
+    WholeTree,
 }
 
 pub fn of_query(query: &Query) -> Claim {
@@ -32,7 +36,11 @@ pub fn of_query(query: &Query) -> Claim {
         | Query::Drain { .. }
         | Query::MakeWay { .. } => Kind::Open,
         Query::TestLock { .. } => Kind::Lock,
-        Query::MoveTurn(_) => Kind::Change,
+        Query::MoveTurn(turn) => match turn.reach {
+            TurnReach::PartOfTree => Kind::PartOfTree,
+            TurnReach::Directory => Kind::Directory,
+            TurnReach::WholeTree => Kind::WholeTree,
+        },
         _ => Kind::Look,
     };
     Claim { kind: kind as u8, subject: query.subject().0, bytes: 0 }

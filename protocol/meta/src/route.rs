@@ -149,6 +149,8 @@ impl Search<'_> {
         }
         match reply {
             Ok(Err(Redirect::NotManager { .. })) => {}
+            // It may have been meant to wait.
+            Ok(_) if self.claim.is_none() => {}
             Ok(_) => window.note_answer(view.host().now() - began),
             Err(_) => window.note_failure(),
         }

@@ -1,5 +1,7 @@
 //! W13. Two machines change directories at once, and each has a lock that its kernel needs in order to follow the other.
 
+use std::cell::Cell;
+use std::rc::Rc;
 use std::time::Duration;
 
 use larkfs_base::Ino;
@@ -129,4 +131,39 @@ fn a_mover_that_has_exited_keeps_no_turn() {
         assert_eq!((moved(), later.take()), (Some(true), Some(Ok(()))), "{lead_micros}");
     }
     assert!(refusals > 0);
+}
+
+/// N1040. The failover fails all their calls at once. A mover that has one turn must not then queue behind those who wait for it.
+#[test]
+fn many_movers_keep_their_pace_after_a_failover() {
+    let (world, stations) = cluster();
+    let moves = Rc::new(Cell::new(0));
+    let machines = Vec::from_iter(stations.iter().filter(|it| !is_manager_of_root(it)).take(3));
+    machines[0].run(async |it| {
+        for dir in ["work".into(), "done".into()].into_iter().chain((0..90).map(|it| format!("work/{it}"))) {
+            it.mkdir(&dir).await.unwrap();
+        }
+    });
+    for (machine, station) in machines.iter().enumerate() {
+        for number in (machine..90).step_by(3) {
+            let mut paths = ["work", "done"].map(|dir| format!("{dir}/{number}"));
+            let (program, moves) = (station.linux.program(0), moves.clone());
+            station.computer.spawn(async move {
+                while program.rename(&paths[0], &paths[1], RenameMode::Replace).await.is_ok() {
+                    moves.update(|count| count + 1);
+                    paths.reverse();
+                }
+            });
+        }
+    }
+    let pace_after = |pause| {
+        world.run_for(pause);
+        moves.set(0);
+        world.run_for(Duration::from_secs(6));
+        moves.get()
+    };
+    let before = pace_after(Duration::from_secs(2));
+    stations.iter().find(|it| is_manager_of_root(it)).unwrap().computer.kill();
+    let after = pace_after(LEASE_ENDS * 2);
+    assert!(before > 50 && after > before / 2, "{before} moves before, and {after} after");
 }
