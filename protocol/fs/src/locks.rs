@@ -4,25 +4,26 @@
 //! only under the lease that holds it. Tokens then make sure that the next holder reads it.
 
 mod closes;
+mod saves;
 mod shared_memory;
 mod waits;
 
-use std::collections::BTreeSet;
 use std::ops::Range;
 use std::rc::Rc;
 use std::time::Duration;
 
 use futures::channel::oneshot;
-use futures::future::join_all;
-use larkfs_base::{Ino, LeaseId, NodeId};
+use futures::future::OptionFuture;
+use larkfs_base::{LeaseId, NodeId};
 use larkfs_meta::{Answer, Change, Done, Found, Lock, LockFamily, LockOwner, Query, Refusal};
 
+use self::saves::Saves;
 use self::shared_memory::{asks_for_others, is_last_to_leave, note_question};
 use self::waits::Waits;
 use crate::files::{File, Holding, OpenFile, OpenFiles, Sharing, User};
 use crate::metadata::Metadata;
 use crate::reader::Reader;
-use crate::session::{Order, Session};
+use crate::session::{CallChore, Order, Session};
 use crate::writer::Writer;
 use crate::{Error, Handle, Result};
 
@@ -35,6 +36,7 @@ pub(crate) struct Locks {
     writer: Writer,
     reader: Reader,
     waits: Rc<Waits>,
+    saves: Rc<Saves>,
 }
 
 impl Locks {
@@ -52,6 +54,7 @@ impl Locks {
             writer: writer.clone(),
             reader: reader.clone(),
             waits: Rc::default(),
+            saves: Rc::new(Saves::new(session.host())),
         };
         let holder = locks.clone();
         session.view().rpc().serve(move |_, finish| holder.clone().finish_closes(finish));
@@ -254,6 +257,7 @@ impl Locks {
             if self.session.view().confirm_lease(lease).await && self.session.lease() == Some(lease) {
                 let holding = Holding { stamp, ..Holding::new(lease, handle, user) };
                 let new = file.locks.borrow_mut().add(holding, lock.clone());
+                self.files.note_locks(file);
                 self.waits.note_locks(file, lock.owner);
                 return Ok(new);
             }
@@ -262,59 +266,6 @@ impl Locks {
                 holding.downgrade(lock);
             }
         }
-    }
-
-    /// Saves every change that has been made on this machine, since a holder's heirs may run as any user, and may have
-    /// ended. If the lock `is_going`, its writes that find no room are given up: they must not land under somebody else's.
-    async fn save_changes(&self, user: User, locked: Ino, is_going: bool) -> Result<()> {
-        if larkfs_base::planted("unlock-before-saving") {
-            return Ok(());
-        }
-        self.session.await_changes_of(User::ROOT).await;
-        // A mapping is often an index, which programs read without the lock. So what it points to is saved first.
-        let written = self.save_writes(user, locked, is_going).await;
-        let mut mapped = self.files.all();
-        mapped.retain(|file| {
-            (file.ino == locked || file.sharing.get() == Sharing::No)
-                && self.files.present_and_former_mappers(file).next().is_some()
-        });
-        if mapped.is_empty() {
-            return written;
-        }
-        join_all(mapped.iter().map(|file| self.session.collect_stores(file.ino))).await;
-        let stored = self.save_writes(user, locked, is_going).await;
-        join_all(mapped.iter().map(|file| self.writer.await_others_pages(file.ino))).await;
-        written.and(stored)
-    }
-
-    /// Fails only for writes that may have been made under `user`'s lock.
-    async fn save_writes(&self, user: User, locked: Ino, is_going: bool) -> Result<()> {
-        let files = self.writer.files_with_writes().into_iter().filter_map(|it| self.files.file(it));
-        let saves = files.map(async |file| {
-            let authors = file.buffer.borrow().users();
-            let Err(error) = self.writer.commit_writes(file.ino).await else { return Ok(()) };
-            let lacks_room = matches!(error, Error::NoSpace | Error::TooFewNodes);
-            let authors = if lacks_room { file.buffer.borrow().users() } else { authors };
-            // Linux does not say who has made a store.
-            let counts_by_user =
-                user.is_among(&authors) && (!lacks_room || authors.iter().any(|it| it.mapped.is_some()));
-            if file.ino != locked && !counts_by_user && !self.any_acts_for_lock(&authors, locked).await {
-                return Ok(());
-            }
-            if lacks_room && is_going && file.sharing.get() == Sharing::No {
-                self.session.fence_but_for_mappings(&file, error).await;
-            }
-            Err(error)
-        });
-        join_all(saves).await.into_iter().collect()
-    }
-
-    async fn any_acts_for_lock(&self, users: &BTreeSet<User>, locked: Ino) -> bool {
-        self.session.look_into_writers().await;
-        let acts = |file: Rc<File>| {
-            file.locks.borrow().all().any(|(_, it)| self.session.any_acts_for(users, &file, it))
-        };
-        self.files.file(locked).is_none_or(acts)
     }
 
     /// Until the result is dropped, a successor would inherit only what `lessen` leaves. If it asked for more than the manager
@@ -337,6 +288,10 @@ impl Locks {
         let mut saved = self.save_changes(user, file.ino, true).await;
         file.changed.wait_until(|| file.locks.borrow().unjudged_losses == 0).await;
         self.mark_if_spoilt_region(file, owner).await;
+        // No program waits for a release, so an exit can bring any number at once.
+        let (calls, is_release) = (&self.session.chores().calls, file.releases.get() > 0);
+        let _paced =
+            OptionFuture::from(is_release.then(|| calls.turn(CallChore::Release { uid: user.uid }))).await;
         let _turn = file.lock_calls.take(1).await;
         self.session.sync_lease();
         if let Err(error @ (Error::NoSpace | Error::TooFewNodes)) = saved
@@ -361,6 +316,7 @@ impl Locks {
         // Only a hole in the middle of a lock can be refused, so all of the range is still held.
         if unlocked != Err(Refusal::LocksFull) {
             file.locks.borrow_mut().remove(owner, &range);
+            self.files.note_locks(file);
             if file.locks.borrow().is_empty() && file.sharing.take() == Sharing::Spoilt {
                 file.update_note();
             }

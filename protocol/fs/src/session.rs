@@ -16,6 +16,7 @@
 //! | `lock_users` | Telling which changes rely on which locks. |
 //! | `kills` | Refusing the changes of a program that has been killed. |
 //! | `file_tokens` | Getting the token for an open file's pages, and giving up that and its writer's. |
+//! | `chores` | Bounding the work that is done for each of thousands of files. |
 //! | `fence` | Dropping a file's unsaved writes, and failing its handles. |
 //! | `reclaim` | Asking for locks again after the lease has ended, and losing them. |
 //! | `displaced` | Keeping out the late changes of a lock's former holder. |
@@ -26,6 +27,7 @@
 
 mod cached;
 mod calls;
+mod chores;
 mod dependents;
 mod displaced;
 mod fence;
@@ -56,12 +58,13 @@ use futures::channel::oneshot;
 use futures::future::Shared;
 use futures::{StreamExt, stream};
 use larkfs_base::{Ino, LeaseId, Recent, ShardId, Timestamp};
-use larkfs_host::{Budget, Host, Signal};
+use larkfs_host::{Budget, Host, Rounds, Signal};
 use larkfs_map::{HeldLease, View};
 use larkfs_meta::{HasOpenSave, ListShown, Router, Serial, Token};
 
 use self::calls::ShardSession;
 pub(crate) use self::calls::{Order, Waiter, inode_in};
+pub(crate) use self::chores::{CallChore, Chores, PageChore};
 use self::invalidations::PendingInvalidations;
 pub(crate) use self::lineages::Look;
 pub use self::move_turns::MoveTurn;
@@ -110,11 +113,13 @@ struct State {
 
     /// Includes every file that has a lock which is lost, halted or in doubt.
     unsure_files: RefCell<BTreeSet<Ino>>,
+    chores: Chores,
     kin: kin::Kin,
     /// Lets the dependents of one loss be sought at a time.
     judging: Budget,
     newer_files: dependents::NewerFiles,
     lineages: lineages::Lineages,
+    looks_at_writers: Rounds<()>,
     locks_changed: Signal,
     displaced: RefCell<displaced::Displaced>,
     /// Changes to names and attributes, numbered like handles.
@@ -130,6 +135,8 @@ impl Session {
         let state = Rc::new(State {
             view: view.clone(),
             files: files.clone(),
+            chores: Chores::new(view.host()),
+            looks_at_writers: Rounds::new(view.host()),
             kin: kin::Kin::new(view.host(), &kernel),
             lineages: lineages::Lineages::new(view.host(), &kernel, files),
             kernel,
@@ -182,6 +189,10 @@ impl Session {
 
     pub fn kernel(&self) -> &dyn Kernel {
         &*self.0.kernel
+    }
+
+    pub fn chores(&self) -> &Chores {
+        &self.0.chores
     }
 
     pub fn view(&self) -> &View {

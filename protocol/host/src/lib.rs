@@ -11,6 +11,7 @@
 //! | `executor`, `timers`, `backlog` | running tasks |
 //! | `work` | counting the time spent under the node's lock, and sharing the lock |
 //! | `signal`, `budget` | waiting for a condition, or for a share of something bounded |
+//! | `throttle`, `rounds` | bounding jobs that come by the thousand, and sharing one among many callers |
 //! | `rpc` | typed calls between nodes, and telling gone from busy |
 //! | `meters` | counting, for people to look at |
 
@@ -20,8 +21,10 @@ pub mod disk;
 mod executor;
 mod machine;
 mod meters;
+mod rounds;
 pub mod rpc;
 mod signal;
+mod throttle;
 mod timers;
 mod work;
 
@@ -29,6 +32,8 @@ pub use budget::{Budget, Permit};
 pub use executor::{Executor, Host, Task};
 pub use machine::{Class, Job, Lane, Machine, Message, PacketSize, Parcel, TestConnection};
 pub use meters::{Histogram, Meters, Readings};
+pub use rounds::Rounds;
 pub use signal::Signal;
+pub use throttle::{Throttle, Turn};
 pub use timers::TimedOut;
 pub use work::Work;

@@ -1,13 +1,12 @@
 //! `fcntl` and `flock` locks. The kernel keeps none itself.
 
 use std::ops::Range;
-use std::rc::Rc;
 
 use larkfs_fs::{Lock, LockOwner, Refusal};
 
 use crate::error::{Error, Result};
-use crate::ids::Fh;
-use crate::pages::{FilePages, STUCK_AFTER};
+use crate::ids::{Fh, Vnode};
+use crate::pages::STUCK_AFTER;
 use crate::types::Origin;
 use crate::vfs::Vfs;
 
@@ -43,11 +42,8 @@ impl Vfs {
 
     /// The position after an append comes from the kernel's size. Under a lock it must be right, even just after a lapse.
     async fn await_true_sizes(&self) {
-        let is_behind = |pages: &Rc<FilePages>| {
-            pages.caught_up_at_lapse.get() != self.lapses.keeper.lapses()
-                && self.client.is_open_for_writing(pages.vnode().ino())
-        };
-        while self.pages.all().iter().any(is_behind) {
+        let is_written = |vnode: Vnode| self.client.is_open_for_writing(vnode.ino());
+        while self.pages.has_any_behind(self.lapses.keeper.lapses(), is_written) {
             self.lapses.in_time().await;
             self.host.sleep(STUCK_AFTER / 4).await;
         }

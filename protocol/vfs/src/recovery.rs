@@ -60,7 +60,7 @@ impl Vfs {
             let _may_be_gone = self.client.follow_size(vnode.ino()).await;
             self.settle_unasked(vnode).await;
             self.await_writers_growth(&pages, *self.kernel_sizes(vnode).start()).await;
-            pages.caught_up_at_lapse.set(lapse);
+            self.pages.set_caught_up(&pages, lapse);
         };
         let waiting = self.note_waiting(None);
         stream::iter(behind).for_each_concurrent(SETTLINGS_AT_ONCE_MAX, catch_up).await;
@@ -82,7 +82,7 @@ impl Vfs {
         if self.has_caught_up(pages) {
             tracing::warn!(vnode = ?pages.vnode(), "a file has grown elsewhere, and the kernel could not be told in time");
             self.host.meters().add("mount_growths_barred", 1);
-            pages.caught_up_at_lapse.set(NO_LAPSE);
+            self.pages.set_caught_up(pages, NO_LAPSE);
             keeper.note_recovery(NO_LAPSE);
             self.recovery.bars.update(|bars| bars + 1);
             self.lapses.view.lease_changed().notify();
@@ -102,7 +102,7 @@ impl Vfs {
     }
 
     pub(crate) fn has_caught_up(&self, pages: &FilePages) -> bool {
-        pages.caught_up_at_lapse.get() == self.lapses.keeper.lapses()
+        pages.has_caught_up_with(self.lapses.keeper.lapses())
     }
 
     /// The kernel is about to raise its size of a file to `end`, if that is lower. If the node has no idea of that size, as after

@@ -120,7 +120,7 @@ fn add_handles(
         let number = entry.file_name().to_str().and_then(|it| it.parse().ok());
         let Some((number, file)) = number.zip(file_of(identity(CWD, entry.path()))) else { continue };
         let Some(close) = close else {
-            lineage.untold.push(file);
+            lineage.untold.insert(file);
             continue;
         };
         let owner =

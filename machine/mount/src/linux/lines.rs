@@ -8,8 +8,10 @@ use std::collections::{BTreeMap, VecDeque};
 use larkfs_vfs::Vnode;
 
 const ALIKE_AT_ONCE_MAX: usize = 16;
-/// Errands wait for each other, so this is for the machine's sake alone, and far more than programs can bring about.
+/// Errands wait for each other, so this is for the machine's sake alone.
 const AT_ONCE_MAX: usize = 4096;
+/// Of those that can wait for a page or an inode's lock. The request that has that may be waiting for one of the others.
+const ON_FILES_AT_ONCE_MAX: usize = 3072;
 
 #[derive(Debug, Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
 pub(super) enum Line {
@@ -26,12 +28,21 @@ pub(super) enum Line {
     Calls(u32),
     /// At their mappings, which waits for their memory's lock.
     Maps,
-    /// These end by themselves, or nobody repeats them before they have.
+    /// These wait for no page and no inode's lock.
+    Prompt,
+    /// Nobody repeats these before they have ended.
     Others,
 }
 
+impl Line {
+    fn is_on_file(self) -> bool {
+        !matches!(self, Line::Looks | Line::SecondLooks | Line::Calls(_) | Line::Maps | Line::Prompt)
+    }
+}
+
 pub(super) struct Lines<T> {
-    ready: VecDeque<(Line, T)>,
+    /// Those that are not [on a file](Line::is_on_file), and those that are.
+    ready: [VecDeque<(Line, T)>; 2],
     /// How many of each line are ready or running, those behind them, and how many have moved up from there.
     lines: BTreeMap<Line, (usize, VecDeque<T>, u64)>,
     running: usize,
@@ -39,16 +50,16 @@ pub(super) struct Lines<T> {
 
 impl<T> Default for Lines<T> {
     fn default() -> Self {
-        Lines { ready: VecDeque::new(), lines: BTreeMap::new(), running: 0 }
+        Lines { ready: Default::default(), lines: BTreeMap::new(), running: 0 }
     }
 }
 
 impl<T> Lines<T> {
     pub fn push(&mut self, line: Line, job: T) {
         let (admitted, behind, _) = self.lines.entry(line).or_default();
-        if *admitted < ALIKE_AT_ONCE_MAX || line == Line::Others {
+        if *admitted < ALIKE_AT_ONCE_MAX || matches!(line, Line::Prompt | Line::Others) {
             *admitted += 1;
-            self.ready.push_back((line, job));
+            self.ready[usize::from(line.is_on_file())].push_back((line, job));
         } else {
             behind.push_back(job);
         }
@@ -60,12 +71,13 @@ impl<T> Lines<T> {
     }
 
     pub fn may_begin(&self) -> bool {
-        !self.ready.is_empty() && self.running < AT_ONCE_MAX
+        let has_room = |(ready, limit): (&VecDeque<_>, _)| !ready.is_empty() && self.running < limit;
+        self.ready.iter().zip([AT_ONCE_MAX, ON_FILES_AT_ONCE_MAX]).any(has_room)
     }
 
     pub fn begin(&mut self) -> Option<(Line, T)> {
         self.may_begin().then(|| self.running += 1)?;
-        self.ready.pop_front()
+        self.ready.iter_mut().find_map(VecDeque::pop_front)
     }
 
     pub fn end(&mut self, line: Line) {
@@ -74,7 +86,7 @@ impl<T> Lines<T> {
         match behind.pop_front() {
             Some(next) => {
                 *moves += 1;
-                self.ready.push_back((line, next));
+                self.ready[usize::from(line.is_on_file())].push_back((line, next));
             }
             None if *admitted == 1 => drop(self.lines.remove(&line)),
             None => *admitted -= 1,
@@ -105,9 +117,22 @@ mod tests {
     #[test]
     fn all_lines_together_have_a_bound() {
         let mut lines = Lines::default();
-        (0..16_000).for_each(|job| lines.push(Line::Touches(Vnode(job as u64)), job));
+        (0..16_000).for_each(|job| lines.push(Line::Calls(job as u32), job));
         assert_eq!(begin_all(&mut lines).len(), AT_ONCE_MAX);
-        lines.end(Line::Touches(Vnode(0)));
+        lines.end(Line::Calls(0));
         assert_eq!(begin_all(&mut lines), [AT_ONCE_MAX]);
+    }
+
+    /// N669. The answer to a write-back can need such an errand.
+    #[test]
+    fn drops_that_wait_for_write_backs_leave_room_for_prompt_errands() {
+        let mut lines = Lines::default();
+        (0..16_000).for_each(|job| lines.push(Line::Drops(Vnode(job as u64), 0, u64::MAX), job));
+        assert_eq!(begin_all(&mut lines).len(), ON_FILES_AT_ONCE_MAX);
+        (16_000..32_000).for_each(|job| lines.push(Line::Prompt, job));
+        assert_eq!(
+            begin_all(&mut lines),
+            Vec::from_iter((16_000..).take(AT_ONCE_MAX - ON_FILES_AT_ONCE_MAX))
+        );
     }
 }

@@ -36,7 +36,7 @@ impl Changes {
     /// A file does not know its directories, so a directory's move saves every file here. Their own handles report failures.
     async fn save_open_files(&self) {
         self.writer.collect_all_stores().await;
-        join_all(self.writer.files_with_writes().into_iter().map(|ino| self.writer.commit_writes(ino))).await;
+        join_all(self.files.with_writes().iter().map(|file| self.writer.commit_writes(file.ino))).await;
     }
 
     pub(super) async fn vouch_for_file(&self, ino: Ino) -> Result<()> {

@@ -61,6 +61,7 @@ impl Client {
                     let lock = Lock { owner, range: range.0..range.1, exclusive: !is_shared, pid };
                     opened.locker.set(Some(owner));
                     opened.file().locks.borrow_mut().add(holding, lock);
+                    files.note_locks(opened.file());
                 }
                 Note::Failed { handle, for_good } => {
                     let error = if for_good { Error::WritesLost } else { Error::LockLost };
@@ -121,10 +122,10 @@ impl Client {
                 }
             }
             session.note_change_of_locks(&file);
-            session.doubt_locks(&file);
             self.parts.writer.start_committer(&file);
             file.update_note();
         }
+        session.doubt_locks(&files.locked());
     }
 }
 
@@ -134,7 +135,7 @@ impl Client {
         let (session, files) = (&self.parts.session, &self.parts.files);
         loop {
             let lease = session.wait_for_lease().await.id;
-            if !files.all().iter().any(|file| session.has_locks_in_doubt(file)) {
+            if !files.locked().iter().any(|file| session.has_locks_in_doubt(file)) {
                 return lease;
             }
             session.await_change_of_locks().await;

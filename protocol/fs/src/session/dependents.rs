@@ -79,7 +79,7 @@ impl Session {
         self.note_halts(file);
 
         let (mut locked, mut suspects) = (Vec::new(), Vec::new());
-        for other in self.0.files.all().into_iter().filter(|it| it.ino != file.ino) {
+        for other in self.0.files.locked().into_iter().filter(|it| it.ino != file.ino) {
             // Another user's lock counts only if the authors are known to act for it already.
             let is_suspect =
                 |it: &Holding| it.user.is_among(authors) || self.any_acts_for(authors, &other, it);
@@ -185,7 +185,7 @@ impl Session {
         }
         let looks = join_all(takers.into_iter().map(|pid| self.0.kernel.lineage(pid, vec![lost]))).await;
         let handles = self.0.files.file(lost).map(|it| it.handles.borrow().clone()).unwrap_or_default();
-        let has_it = |it: &Lineage| it.handles.iter().any(|it| handles.contains(it));
+        let has_it = |it: &Lineage| !it.handles.is_disjoint(&handles);
         looks.iter().any(|it| it.as_ref().is_none_or(|it| !shows_all_handles(it, lost) || has_it(it)))
     }
 

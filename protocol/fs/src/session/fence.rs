@@ -100,7 +100,7 @@ impl Session {
 
     /// An unlock may be the only call that can still tell these users of a loss.
     pub fn fail_next_unlocks(&self, file: &File, users: &BTreeSet<User>) {
-        for locked in self.0.files.all() {
+        for locked in self.0.files.locked() {
             for holding in locked.locks.borrow_mut().all_mut() {
                 holding.has_dropped_writes |=
                     locked.ino == file.ino || self.any_acts_for(users, &locked, holding);

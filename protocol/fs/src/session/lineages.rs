@@ -14,7 +14,7 @@ use std::time::Duration;
 
 use futures::future::join_all;
 use larkfs_base::{Ino, Instant};
-use larkfs_host::Host;
+use larkfs_host::{Host, Work};
 use larkfs_meta::LockFamily;
 
 use crate::files::{File, Holding, OpenFiles, User};
@@ -69,17 +69,23 @@ impl Lineages {
     /// Finds out what [`Lineages::acts_for`] needs to know. Returns false if it knew that already.
     pub async fn look_into(&self, users: &BTreeSet<User>, locks: &[Subject], look: Look) -> bool {
         let (mut files, mut sought, mut threads) = (BTreeSet::new(), BTreeSet::new(), BTreeSet::new());
+        let mut has_mapper = false;
         for user in users.iter().filter(|it| it.thread != 0) {
             threads.insert(user.thread);
-            for (file, holding) in locks {
-                files.insert(file.ino);
-                sought.insert(holding.handle);
-                if user.mapped.is_some() || file.has_had_pages.get() || holding.is_on_region() {
-                    threads.extend(holding.takers());
-                }
-            }
+            has_mapper |= user.mapped.is_some();
             files.extend(user.mapped);
             sought.extend(self.handles_of(user.mapped));
+        }
+        if threads.is_empty() {
+            return false;
+        }
+        self.host.charge(Work::Items(users.len() + locks.len()));
+        for (file, holding) in locks {
+            files.insert(file.ino);
+            sought.insert(holding.handle);
+            if has_mapper || file.has_had_pages.get() || holding.is_on_region() {
+                threads.extend(holding.takers());
+            }
         }
         let at = self.host.now();
         let is_known = |seen: &Seen| {
@@ -96,8 +102,7 @@ impl Lineages {
             return false;
         }
         self.by_thread.borrow_mut().retain(|_, seen| at - seen.at < KEPT_FOR);
-        let passed_on = join_all(locks.iter().map(|it| self.may_be_passed_on(it, users))).await;
-        let passed_on = Vec::from_iter(locks.iter().zip(passed_on).filter_map(|(it, is)| is.then_some(it)));
+        let passed_on = self.passed_on(locks, users).await;
         let looks = threads.iter().map(async |&thread| {
             let lineage = self.kernel.lineage(thread, files.iter().copied().collect()).await;
             (self.kept_by_mappings(lineage.as_ref(), &passed_on).await, lineage)
@@ -109,8 +114,6 @@ impl Lineages {
             if let Some(earlier) = all.remove(&thread).filter(|it| !it.has_failed()) {
                 if let Some((new, old)) = seen.lineage.as_mut().zip(earlier.lineage) {
                     new.handles.extend(old.handles.into_iter().filter(|it| !sought.contains(it)));
-                    new.handles.sort_unstable();
-                    new.handles.dedup();
                     new.untold.extend(old.untold.into_iter().filter(|it| !files.contains(it)));
                 }
                 seen.kept.extend(earlier.kept.difference(&sought));
@@ -121,18 +124,24 @@ impl Lineages {
         true
     }
 
-    /// Whether one of `users` may have inherited the lock with a mapping alone.
-    async fn may_be_passed_on(&self, (file, holding): &Subject, users: &BTreeSet<User>) -> bool {
-        let Ok(opened) = self.files.opened(holding.handle) else { return false };
-        if opened.access == Access::Write || !holding.user.is_among(users) {
-            return false;
+    /// The locks that one of `users` may have inherited with a mapping alone. One look at a taker serves all of its locks.
+    async fn passed_on<'a>(&self, locks: &'a [Subject], users: &BTreeSet<User>) -> Vec<&'a Subject> {
+        let (mut chosen, mut files_of) = (Vec::new(), BTreeMap::<u32, BTreeSet<Ino>>::new());
+        for subject @ (file, holding) in locks {
+            let Ok(opened) = self.files.opened(holding.handle) else { continue };
+            if opened.access != Access::Write && holding.user.is_among(users) {
+                let takers = holding.takers().chain(opened.user.map(|it| it.thread));
+                let takers = Vec::from_iter(takers.filter(|_| !holding.is_on_region()));
+                takers.iter().for_each(|&it| _ = files_of.entry(it).or_default().insert(file.ino));
+                chosen.push((subject, takers));
+            }
         }
-        if holding.is_on_region() {
-            return true;
-        }
-        let takers = holding.takers().chain(opened.user.map(|it| it.thread));
-        let looks = BTreeSet::from_iter(takers).into_iter().map(|it| self.kernel.lineage(it, vec![file.ino]));
-        !join_all(looks).await.iter().flatten().any(|it| it.handles.contains(&holding.handle))
+        let looks = files_of.into_iter().map(async |(taker, files)| {
+            (taker, self.kernel.lineage(taker, files.into_iter().collect()).await.unwrap_or_default().handles)
+        });
+        let handles_of = BTreeMap::from_iter(join_all(looks).await);
+        chosen.retain(|((_, lock), takers)| !takers.iter().any(|it| handles_of[it].contains(&lock.handle)));
+        chosen.into_iter().map(|(subject, _)| subject).collect()
     }
 
     /// Linux does not say through which handle a file has been mapped.
@@ -143,7 +152,7 @@ impl Lineages {
         };
         let files = Vec::from_iter(locks.iter().map(|(file, _)| file.ino));
         let mapped = self.kernel.mapped_by(lineage.processes.clone(), files.clone());
-        let mapped = self.host.timeout(MAPS_WAIT_MAX, mapped).await.unwrap_or(files);
+        let mapped = BTreeSet::from_iter(self.host.timeout(MAPS_WAIT_MAX, mapped).await.unwrap_or(files));
         locks.iter().filter(|(file, _)| mapped.contains(&file.ino)).map(|(_, it)| it.handle).collect()
     }
 
@@ -179,8 +188,8 @@ impl Lineages {
                 }
                 let may_have_inherited = own.processes.first().is_some_and(|it| processes.contains(it));
                 let may_share =
-                    may_have_inherited || *has_failed || untold.iter().any(|&it| Some(it) == user.mapped);
-                if user.mapped.is_some() && may_share || handles.iter().any(|it| mapped.contains(it)) {
+                    may_have_inherited || *has_failed || user.mapped.is_some_and(|it| untold.contains(&it));
+                if user.mapped.is_some() && may_share || !handles.is_disjoint(&mapped) {
                     return Some(true);
                 }
             }

@@ -8,6 +8,7 @@ use std::collections::BTreeSet;
 use std::rc::Rc;
 
 use larkfs_base::{Ino, LeaseId};
+use larkfs_host::Work;
 use larkfs_meta::{Answer, Change, Done, LockOwner};
 
 use super::calls::answer_without_manager;
@@ -19,15 +20,22 @@ use crate::{Error, Result};
 impl Session {
     /// Whether any lock that is lost, halted or in doubt `is_chosen`.
     fn has_troubled_lock(&self, mut is_chosen: impl FnMut(&Rc<File>, &Holding) -> bool) -> bool {
-        let (mut has, lease) = (false, self.lease());
-        self.0.unsure_files.borrow_mut().retain(|&ino| {
-            let Some(file) = self.0.files.file(ino) else { return false };
-            let locks = file.locks.borrow();
-            let troubled =
-                || locks.all().map(|(_, it)| it).filter(|it| it.is_lost_or_halted() || it.is_in_doubt(lease));
-            has = has || troubled().any(|it| is_chosen(&file, it));
-            troubled().next().is_some()
+        let (mut sound, lease) = (Vec::new(), self.lease());
+        let has = self.0.unsure_files.borrow().iter().any(|&ino| {
+            self.host().charge(Work::Items(1));
+            let mut is_sound = true;
+            let has = self.0.files.file(ino).is_some_and(|file| {
+                let locks = file.locks.borrow();
+                let mut troubled = locks
+                    .all()
+                    .map(|(_, it)| it)
+                    .filter(|it| it.is_lost_or_halted() || it.is_in_doubt(lease));
+                troubled.any(|it| (is_sound = false, is_chosen(&file, it)).1)
+            });
+            sound.extend(is_sound.then_some(ino));
+            has
         });
+        sound.iter().for_each(|ino| _ = self.0.unsure_files.borrow_mut().remove(ino));
         has
     }
 
@@ -89,6 +97,10 @@ impl Session {
 
     /// The same for every lock, and for all who have unsaved writes or could make some, before writes are dropped.
     pub async fn look_into_writers(&self) {
+        self.0.looks_at_writers.join(|| self.clone().look_into_all_writers()).await
+    }
+
+    async fn look_into_all_writers(self) {
         let (mut locks, mut users) = (Vec::new(), BTreeSet::new());
         for file in self.0.files.all() {
             locks.extend(file.locks.borrow().all().map(|(_, it)| (file.clone(), it.clone())));
@@ -156,15 +168,6 @@ impl Session {
     /// Whether another machine may have changed a database that shares memory, while this program is in it.
     pub fn has_lost_database(&self, user: Option<User>) -> bool {
         self.relies_on(&user.into_iter().collect(), |holding| holding.is_lost && holding.is_in_database())
-    }
-
-    pub fn holds_any_lock(&self, user: Option<User>) -> bool {
-        let users = user.into_iter().collect();
-        self.0
-            .files
-            .all()
-            .iter()
-            .any(|file| file.locks.borrow().all().any(|(_, it)| it.user.is_among(&users)))
     }
 
     pub fn has_locks_in_doubt(&self, file: &File) -> bool {

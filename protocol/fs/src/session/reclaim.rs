@@ -4,11 +4,13 @@
 //! they had been held throughout, and their programs notice nothing. Otherwise they are lost, with the unsaved writes that
 //! relied on them, in whichever file.
 
+use std::collections::BTreeSet;
+use std::rc::Rc;
 use std::time::Duration;
 
 use larkfs_meta::{Change, Done, LockOwner};
 
-use super::{Order, Session};
+use super::{CallChore, Order, Session};
 use crate::Error;
 use crate::files::{File, Holding, Open};
 
@@ -18,8 +20,10 @@ const LOOK_PAUSE: Duration = Duration::from_millis(10);
 impl Session {
     /// The lease has changed.
     pub(super) fn reclaim_locks(&self) {
-        for file in self.0.files.all().iter().filter(|file| self.has_locks_in_doubt(file)) {
-            self.doubt_locks(file);
+        let mut files = self.0.files.locked();
+        files.retain(|file| self.has_locks_in_doubt(file));
+        self.doubt_locks(&files);
+        for file in files {
             if !file.is_reclaiming.replace(true) {
                 self.host().spawn(self.clone().keep_reclaiming(self.0.files.count_open(file.ino)));
             }
@@ -28,7 +32,9 @@ impl Session {
 
     async fn keep_reclaiming(self, open: Open) {
         let file = &open.file;
+        let uid = file.locks.borrow().all().next().map_or(0, |(_, it)| it.user.uid);
         loop {
+            let paced = self.0.chores.calls.turn(CallChore::Reclaim { uid }).await;
             let _turn = file.lock_calls.take(1).await;
             let in_doubt = |(owner, holding): (LockOwner, &Holding)| {
                 holding.is_in_doubt(self.lease()).then(|| (owner, holding.lease, holding.locks.clone()))
@@ -36,7 +42,7 @@ impl Session {
             let Some((owner, from, locks)) = file.locks.borrow().all().find_map(in_doubt) else { break };
             // An unlock must not wait for a lease in order to find out that it has nothing to send.
             let Some(lease) = self.sync_lease().map(|lease| lease.id) else {
-                drop(_turn);
+                drop((_turn, paced));
                 self.wait_for_lease().await;
                 continue;
             };
@@ -49,6 +55,7 @@ impl Session {
                     self.host().meters().add("client_locks_reclaimed", 1);
                 }
                 Err(_) => {
+                    drop(paced);
                     self.look_into_writers().await;
                     self.lose_locks(file, owner)
                 }
@@ -63,7 +70,9 @@ impl Session {
         let Some(holding) = locked.locks.borrow().of(owner).cloned() else { return };
         tracing::warn!(ino = %locked.ino, uid = holding.user.uid, "a lock was lost while this node was away");
         self.host().meters().add("client_locks_lost", 1);
-        for file in self.0.files.all() {
+        let mut files = self.0.files.with_writes();
+        files.retain(|it| it.ino != locked.ino);
+        for file in files.into_iter().chain(self.0.files.file(locked.ino)) {
             let users = file.buffer.borrow().users();
             let has_only_strangers_writes =
                 || !users.is_empty() && users.iter().all(|&it| self.is_stranger_to(locked, Some(it)));
@@ -79,15 +88,21 @@ impl Session {
         locked.locks.borrow_mut().of_mut(owner).into_iter().for_each(|holding| holding.is_lost = true);
     }
 
-    /// The file may have a lock that is lost or in doubt.
-    pub fn doubt_locks(&self, file: &File) {
-        self.0.unsure_files.borrow_mut().insert(file.ino);
-        for holding in file.locks.borrow().all().map(|(_, it)| it).filter(|it| it.is_in_database()) {
-            for opened in self.0.files.all().iter().flat_map(|file| self.0.files.handles_of(file)) {
-                if opened.user.is_some_and(|it| it.uid == holding.user.uid) && opened.snapshot.get().is_none()
-                {
-                    opened.snapshot.set(Some(opened.file().tenure.basis()));
-                }
+    /// These files may have locks that are lost or in doubt.
+    pub fn doubt_locks(&self, files: &[Rc<File>]) {
+        let mut in_databases = BTreeSet::new();
+        for file in files {
+            self.0.unsure_files.borrow_mut().insert(file.ino);
+            let locks = file.locks.borrow();
+            in_databases.extend(locks.all().filter(|it| it.1.is_in_database()).map(|it| it.1.user.uid));
+        }
+        if in_databases.is_empty() {
+            return;
+        }
+        for opened in self.0.files.all().iter().flat_map(|file| self.0.files.handles_of(file)) {
+            if opened.user.is_some_and(|it| in_databases.contains(&it.uid)) && opened.snapshot.get().is_none()
+            {
+                opened.snapshot.set(Some(opened.file().tenure.basis()));
             }
         }
     }

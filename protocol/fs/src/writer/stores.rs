@@ -6,7 +6,7 @@
 
 use std::rc::Rc;
 
-use futures::future::{join_all, try_join_all};
+use futures::future::try_join_all;
 use larkfs_base::{Bytes, Ino, KIB};
 use larkfs_cache::Location;
 use larkfs_host::{Lane, Work};
@@ -18,7 +18,7 @@ use crate::files::edit::Edit;
 use crate::files::stores::{StoredPage, Stores};
 use crate::files::{File, Sharing, User};
 use crate::reader::Plan;
-use crate::session::Look;
+use crate::session::{Look, PageChore};
 use crate::{Error, Place, Result};
 
 /// More than this is compared outside the node's lock.
@@ -113,7 +113,8 @@ impl Writer {
 
     /// [`Session::collect_stores`](crate::session::Session::collect_stores) for every file.
     pub async fn collect_all_stores(&self) {
-        join_all(self.files.all().iter().map(|file| self.session.collect_stores(file.ino))).await;
+        let collect = async |file: Rc<File>| self.session.collect_stores(file.ino).await;
+        self.session.chores().pages.each(PageChore::Collect, self.files.mapped(), collect).await;
     }
 
     /// Makes whole pages of the stores in the file's first batch, and begins to save them.

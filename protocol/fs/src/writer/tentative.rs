@@ -77,6 +77,7 @@ impl Writer {
             buffer.begin_flush();
         }
         self.seal(file);
+        self.files.note_batch(file);
         self.start_committer(file);
         file.changed.wait_for(|| call.outcome.get()).await
     }

@@ -32,8 +32,12 @@ impl Job<'_> {
             ws[4].run(async move |fs| fs.as_user(USER).in_thread(pid).open(ino, Access::ReadWrite).await)
         };
         let handles = files.map(|ino| open(ino).unwrap());
-        let lineage =
-            Lineage { processes: vec![pid], handles: handles.into(), is_whole: true, ..Lineage::default() };
+        let lineage = Lineage {
+            processes: vec![pid],
+            handles: handles.iter().copied().collect(),
+            is_whole: true,
+            ..Lineage::default()
+        };
         ws[4].kernel.lineages.borrow_mut().insert(pid, lineage);
         Job { ws: &ws[4], pid, files, handles }
     }
@@ -278,7 +282,7 @@ fn a_reader_in_that_database_is_not_shown_the_file_that_has_lost_them() {
             fs.open(rows, Access::Read).await.unwrap()
         });
         let lineage =
-            Lineage { processes: vec![pid], handles: vec![handle], is_whole: true, ..Lineage::default() };
+            Lineage { processes: vec![pid], handles: [handle].into(), is_whole: true, ..Lineage::default() };
         ws[4].kernel.lineages.borrow_mut().insert(pid, lineage);
         handle
     };

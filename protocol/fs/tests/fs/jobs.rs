@@ -45,7 +45,7 @@ impl Desk {
                 processes[0],
                 Lineage {
                     processes: processes.into(),
-                    handles: handles.into(),
+                    handles: handles.iter().copied().collect(),
                     is_whole,
                     ..Lineage::default()
                 },
@@ -216,7 +216,7 @@ fn no_change_is_made_on_a_look_that_has_failed_and_the_next_look_counts() {
     };
     let stranger = Lineage { processes: vec![OTHER_JOB], is_whole: true, ..Lineage::default() };
     assert_eq!(make(Lineage { has_failed: true, ..Lineage::default() }, "failed"), LOST);
-    assert_eq!(make(Lineage { untold: vec![desk.lock_file], ..stranger.clone() }, "untold"), LOST);
+    assert_eq!(make(Lineage { untold: [desk.lock_file].into(), ..stranger.clone() }, "untold"), LOST);
     assert_eq!(make(stranger, "seen"), Ok(()));
 }
 
