@@ -29,6 +29,8 @@ const COMMAND_LIMIT: Duration = Duration::from_secs(1);
 const STATUS_LIMIT: Duration = Duration::from_secs(8);
 /// For a step that waits for many other nodes.
 const ANSWER_LIMIT: Duration = Duration::from_secs(120);
+/// Every release says so in these words.
+pub const UNKNOWN_COMMAND: &str = "the node does not know that command";
 
 #[derive(Debug, Serialize, Deserialize)]
 pub enum Request {
@@ -79,6 +81,8 @@ pub enum Request {
     },
     /// The answer is the node's version, once it serves its mount and has finished any restart.
     ServingVersion,
+    /// The answer is a [`larkfs_fs::LostLocks`], unless some lock is in doubt.
+    LostLocks,
 }
 
 #[derive(Serialize, Deserialize)]
@@ -86,7 +90,11 @@ pub enum Restart {
     /// With what to wait for.
     NotYet(String),
     /// The old process answers nothing after this.
-    Begun { has_saved_all: bool },
+    Begun {
+        has_saved_all: bool,
+        /// How many it has lost since it began. Level 8 does not say.
+        lost_locks: Option<u64>,
+    },
 }
 
 pub struct Listener(UnixListener);
@@ -114,7 +122,7 @@ impl Listener {
         stream.set_write_timeout(Some(COMMAND_LIMIT)).ok()?;
         let request = match user.is_root() || user == rustix::process::geteuid() {
             true => read_line((&stream).take(REQUEST_BYTES_MAX))
-                .map_err(|_| "the node does not know that command"),
+                .map_err(|_| UNKNOWN_COMMAND),
             false => Err("only the node's user and root may do that"),
         };
         match request {

@@ -180,7 +180,8 @@ pub fn run(options: NodeOptions) -> Result<()> {
     if let Some(replier) = restart.filter(|_| !inbox.is_told_to_stop()) {
         tracing::info!("restarting");
         mount.ask_for_new_keeper();
-        replier.reply(Ok(Restart::Begun { has_saved_all: stopped.is_ok() }));
+        let lost_locks = baton.enter(|parts, _| Some(parts.node.get()?.fs().lost_locks().count));
+        replier.reply(Ok(Restart::Begun { has_saved_all: stopped.is_ok(), lost_locks }));
         let error = successor::exec(successor::program());
         tracing::error!("going on with the old program: {error:#}");
         return Err(begin_again());
@@ -290,7 +291,11 @@ fn stop(baton: &Baton<Rc<Parts>>, inbox: &mut Inbox, is_restart: bool, post: Pos
                         is_kernel_empty.set(mount.prepare_for_stop().await);
                         is_saved && node.save_all().await
                     };
-                    let mut saved = pin!(async { node.operator().finish_saving(save.await).await });
+                    let mut saved = pin!(async {
+                        let is_saved =
+                            if has_successor { node.with_locks_reserved(save).await } else { save.await };
+                        node.operator().finish_saving(is_saved).await
+                    });
                     let is_saved = loop {
                         readiness::ask_for_more_time();
                         if let Ok(is_saved) = clock.timeout(REMINDER_INTERVAL, &mut saved).await {

@@ -311,7 +311,7 @@ impl Locks {
             let _noted = self.note_less(file, owner, |it| it.cut_out(&range));
             let change = Change::Unlock { ino: file.ino, owner, range: range.clone() };
             let order = Order { only_under: held_under, ..Order::new(file.ino.shard(), change, Vec::new()) };
-            unlocked = self.session.submit(order).await.outcome.map(drop);
+            unlocked = Box::pin(self.session.submit(order)).await.outcome.map(drop);
         }
         // Only a hole in the middle of a lock can be refused, so all of the range is still held.
         if unlocked != Err(Refusal::LocksFull) {

@@ -69,6 +69,7 @@ use self::invalidations::PendingInvalidations;
 pub(crate) use self::lineages::Look;
 pub use self::move_turns::MoveTurn;
 pub(crate) use self::pins::Pin;
+pub use self::reclaim::LostLocks;
 pub use self::sweep::MOVES_ANNOUNCED_FOR;
 pub(crate) use self::tokens::Page;
 use self::tokens::Tokens;
@@ -121,6 +122,7 @@ struct State {
     lineages: lineages::Lineages,
     looks_at_writers: Rounds<()>,
     locks_changed: Signal,
+    lost_locks: Cell<LostLocks>,
     displaced: RefCell<displaced::Displaced>,
     /// Changes to names and attributes, numbered like handles.
     changes_under_way: RefCell<BTreeMap<u64, User>>,
@@ -159,6 +161,7 @@ impl Session {
             newer_files: Default::default(),
             displaced: RefCell::default(),
             locks_changed: Signal::default(),
+            lost_locks: Cell::default(),
             changes_under_way: RefCell::default(),
             change_ended: Signal::default(),
             live_writers: Default::default(),

@@ -70,14 +70,15 @@ impl RecentTakers {
 
 impl Vfs {
     pub(crate) fn inherit_taker(&self, vnode: Vnode, taker: Taker, noted: Noted) {
+        self.inherited_takers.borrow_mut().entry(taker.thread).or_default().push(vnode);
         let taker = Heritable { it: Taker { changes_rights: true, ..taker }, noted: Some(noted) };
         self.vnodes.with(vnode, |known| (known.kind, known.taker) = (Some(taker.it.kind), Some(taker)));
     }
 
     /// This thread's request is still waiting, although an earlier process may have noted its answer.
     pub fn note_unanswered(&self, thread: u32) {
-        for vnode in self.vnodes.with_taker(|it| it.thread == thread) {
-            self.vnodes.get(vnode, |known| known.taker = None);
+        for vnode in self.inherited_takers.borrow_mut().remove(&thread).unwrap_or_default() {
+            self.vnodes.get(vnode, |known| known.taker.take_if(|taker| taker.it.thread == thread).is_some());
         }
     }
 

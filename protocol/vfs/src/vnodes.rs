@@ -287,10 +287,6 @@ impl Vnodes {
         self.occupants.borrow_mut().remove(place)
     }
 
-    pub fn with_taker(&self, matches: impl Fn(&Taker) -> bool) -> Vec<Vnode> {
-        self.by_use(|known| known.taker.as_ref().is_some_and(|taker| matches(&taker.it)))
-    }
-
     /// The directories, or the other vnodes, that were used last.
     pub fn recent(&self, are_directories: bool, limit: usize) -> Vec<Vnode> {
         let all = self

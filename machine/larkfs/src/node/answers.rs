@@ -51,6 +51,10 @@ async fn carry_out(
     let operator = || node().map(Node::operator);
     Ok(match request {
         Request::Meters => meters_as_json(rpc.host().meters().read()),
+        Request::LostLocks => {
+            let client = node()?.fs();
+            json!((client.locks_in_doubt() == 0).then(|| client.lost_locks()))
+        }
         Request::Status => json!(node()?.status().await),
         Request::Survey { with_files } => json!(operator()?.survey(with_files).await),
         Request::Locate(ino) => json!(operator()?.locate(ino).await?),

@@ -80,7 +80,10 @@ impl Chair {
                 Ok(())
             }
             Petition::Restarting(lease, is_restarting) => (draft.map().is_live(lease))
-                .then(|| draft.edit_member(lease.node, |member| member.is_restarting = is_restarting))
+                .then(|| {
+                    self.turns.borrow_mut().renew_restart(lease);
+                    draft.edit_member(lease.node, |member| member.is_restarting = is_restarting)
+                })
                 .ok_or_else(|| format!("{lease} is being ended")),
             Petition::Allot { shard, known, wanted } => {
                 let is_next = draft.map().shard(shard).is_some()

@@ -21,7 +21,7 @@ use crate::placement::without_duties;
 const TURN_TIME: Duration = Duration::from_secs(300);
 /// Longer than the others take to report that a replica of a node that has come back stays behind.
 const RETURN_TIME: Duration = Duration::from_secs(5);
-/// A restart that takes longer has failed, and others may have the node's locks.
+/// A restart of which nothing is heard for longer has failed, and others may have the node's locks.
 const RESTART_TIME_MAX: Duration = Duration::from_secs(10);
 
 /// The chair's clocks. They start again with each chair, which can only make it wait longer.
@@ -68,6 +68,11 @@ impl Turns {
         for (lease, _) in self.restarting_since.extract_if(.., |_, &mut at| now - at >= RESTART_TIME_MAX) {
             draft.edit_member(lease.node, |member| member.is_restarting = false);
         }
+    }
+
+    /// The node is still at work on its restart.
+    pub fn renew_restart(&mut self, lease: LeaseId) {
+        self.restarting_since.remove(&lease);
     }
 
     pub fn are_running(&self) -> bool {

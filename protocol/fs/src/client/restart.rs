@@ -8,9 +8,9 @@ use std::collections::{BTreeMap, BTreeSet};
 use larkfs_base::{Ino, LeaseId};
 use larkfs_meta::Lock;
 
-use super::Client;
+use super::{Client, Parts};
 use crate::files::{Halt, Holding, Reading, User};
-use crate::{Access, Error, Handle, Note};
+use crate::{Access, Error, Handle, LostLocks, Note};
 
 /// These must come in the step in which the client is started.
 impl Client {
@@ -60,6 +60,9 @@ impl Client {
                     };
                     let lock = Lock { owner, range: range.0..range.1, exclusive: !is_shared, pid };
                     opened.locker.set(Some(owner));
+                    session
+                        .lost_locks()
+                        .update(|it| LostLocks { has_inherited: it.has_inherited || is_lost, ..it });
                     opened.file().locks.borrow_mut().add(holding, lock);
                     files.note_locks(opened.file());
                 }
@@ -122,7 +125,12 @@ impl Client {
                 }
             }
             session.note_change_of_locks(&file);
-            self.parts.writer.start_committer(&file);
+            if files.is_open_for_writing(&file)
+                || file.tenure.mark().is_some()
+                || file.tenure.must_adopt_mark.get()
+            {
+                self.parts.writer.start_committer(&file);
+            }
             file.update_note();
         }
         session.doubt_locks(&files.locked());
@@ -135,10 +143,25 @@ impl Client {
         let (session, files) = (&self.parts.session, &self.parts.files);
         loop {
             let lease = session.wait_for_lease().await.id;
-            if !files.locked().iter().any(|file| session.has_locks_in_doubt(file)) {
+            for file in files.locked() {
+                while session.has_locks_in_doubt(&file) {
+                    session.await_change_of_locks().await;
+                }
+            }
+            if session.sync_lease().is_some_and(|it| it.id == lease) {
                 return lease;
             }
-            session.await_change_of_locks().await;
         }
+    }
+
+    /// How many files have locks that have yet to be given back or lost.
+    pub fn locks_in_doubt(&self) -> usize {
+        let Parts { session, files, .. } = &*self.parts;
+        session.sync_lease();
+        files.locked().iter().filter(|file| session.has_locks_in_doubt(file)).count()
+    }
+
+    pub fn lost_locks(&self) -> LostLocks {
+        self.parts.session.lost_locks().get()
     }
 }

@@ -4,11 +4,13 @@
 //! they had been held throughout, and their programs notice nothing. Otherwise they are lost, with the unsaved writes that
 //! relied on them, in whichever file.
 
+use std::cell::Cell;
 use std::collections::BTreeSet;
 use std::rc::Rc;
 use std::time::Duration;
 
 use larkfs_meta::{Change, Done, LockOwner};
+use serde::{Deserialize, Serialize};
 
 use super::{CallChore, Order, Session};
 use crate::Error;
@@ -17,7 +19,20 @@ use crate::files::{File, Holding, Open};
 /// Thousands of locks may be settled one after another, and each waiter must not look at all of them every time.
 const LOOK_PAUSE: Duration = Duration::from_millis(10);
 
+/// The locks that other machines have taken while this node was away.
+#[derive(Debug, Clone, Copy, Default, Serialize, Deserialize)]
+pub struct LostLocks {
+    /// Since this process began.
+    pub count: u64,
+    /// Whether a program still believed in one that an earlier process had lost.
+    pub has_inherited: bool,
+}
+
 impl Session {
+    pub fn lost_locks(&self) -> &Cell<LostLocks> {
+        &self.0.lost_locks
+    }
+
     /// The lease has changed.
     pub(super) fn reclaim_locks(&self) {
         let mut files = self.0.files.locked();
@@ -48,7 +63,7 @@ impl Session {
             };
             let change = Change::Reclaim { ino: file.ino, from, locks };
             let order = Order { only_under: Some(lease), ..Order::new(file.ino.shard(), change, Vec::new()) };
-            match self.submit(order).await.outcome {
+            match Box::pin(self.submit(order)).await.outcome {
                 Ok(Done::Withdrawn) => continue,
                 Ok(_) => {
                     file.locks.borrow_mut().of_mut(owner).into_iter().for_each(|it| it.lease = lease);
@@ -70,6 +85,7 @@ impl Session {
         let Some(holding) = locked.locks.borrow().of(owner).cloned() else { return };
         tracing::warn!(ino = %locked.ino, uid = holding.user.uid, "a lock was lost while this node was away");
         self.host().meters().add("client_locks_lost", 1);
+        self.0.lost_locks.update(|it| LostLocks { count: it.count + 1, ..it });
         let mut files = self.0.files.with_writes();
         files.retain(|it| it.ino != locked.ino);
         for file in files.into_iter().chain(self.0.files.file(locked.ino)) {

@@ -4,8 +4,10 @@
 //! ask. Appends begin there too. So for each file that has a handle here, even a write-only one, its manager has this
 //! node down for [`Token::Inode`] or [`Token::Size`]: whenever one goes back, the node says if it still has a handle.
 
+use std::future::ready;
+
+use futures::{StreamExt, stream};
 use larkfs_base::Ino;
-use larkfs_host::Budget;
 use larkfs_meta::{Attr, SavedFile, Serial, Token};
 
 use super::Session;
@@ -51,16 +53,15 @@ impl Session {
 
     /// Under a new lease, no manager knows what is open here.
     pub(super) fn follow_sizes_anew(&self) {
-        let (turns, lease) = (Budget::new(SIZES_FOLLOWED_AT_ONCE_MAX), self.0.lease.get());
-        for ino in self.0.files.all().iter().map(|file| file.ino).filter(|&ino| self.0.files.is_read(ino)) {
-            let (session, turns) = (self.clone(), turns.clone());
-            self.host().spawn(async move {
-                let _turn = turns.take(1).await;
-                // The next lease starts again with every file.
-                if session.0.lease.get() == lease {
-                    let _file_may_be_gone = session.follow_size(ino).await;
-                }
-            });
-        }
+        let (session, lease) = (self.clone(), self.0.lease.get());
+        let inos = Vec::from_iter(self.0.files.all().iter().map(|file| file.ino));
+        self.host().spawn(async move {
+            // The next lease starts again with every file.
+            let inos = stream::iter(inos).take_while(|_| ready(session.0.lease.get() == lease));
+            let follow = async |ino| {
+                let _file_may_be_gone = session.follow_size(ino).await;
+            };
+            inos.for_each_concurrent(SIZES_FOLLOWED_AT_ONCE_MAX, follow).await
+        });
     }
 }
