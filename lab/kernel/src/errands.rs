@@ -1,5 +1,6 @@
 //! The node's notices, and the system calls that it makes on its own mount.
 
+use std::cell::Cell;
 use std::future::{pending, ready};
 use std::ops::Range;
 use std::rc::Rc;
@@ -29,7 +30,32 @@ fn copy_of(inode: &Inode) -> Option<KernelCopy> {
     Some(KernelCopy { size, mode, uid, gid, atime })
 }
 
+#[derive(Default)]
+pub(crate) struct ErrandCounts {
+    begun: Cell<u64>,
+    /// Each that is under way has a clone.
+    running: Rc<()>,
+    most_running: Cell<usize>,
+}
+
+impl ErrandCounts {
+    fn begin(&self) -> Rc<()> {
+        self.begun.update(|count| count + 1);
+        self.most_running.update(|most| most.max(Rc::strong_count(&self.running)));
+        self.running.clone()
+    }
+}
+
 impl Linux {
+    pub fn errands(&self) -> u64 {
+        self.errand_counts.begun.get()
+    }
+
+    /// Each would take a thread.
+    pub fn most_errands_at_once(&self) -> usize {
+        self.errand_counts.most_running.get()
+    }
+
     /// Runs `call` on another thread.
     fn run<T: 'static>(
         &self,
@@ -38,7 +64,9 @@ impl Linux {
     ) -> Finished<T> {
         let (thread, (sender, result)) =
             (self.thread(0, SystemCall::Other, Some(errand)), oneshot::channel());
+        let running = self.errand_counts.begin();
         self.host.spawn(async move {
+            let _running = running;
             thread.linux.host.sleep(WAKING_TIME).await;
             thread.may_be_preempted().await;
             if thread.is_killed() {
@@ -360,6 +388,7 @@ impl Kernel for Linux {
 
     /// Each thread is a process with no parent, and its descriptors cannot be seen.
     fn lineage(&self, thread: u32, _: Vec<Ino>) -> Finished<Option<Lineage>> {
+        self.errand_counts.begin();
         ready(Some(Lineage { processes: vec![thread], ..Lineage::default() })).boxed_local()
     }
 

@@ -12,6 +12,7 @@ use larkfs_host::{Host, Signal};
 use larkfs_node::{Config, Node, StartError};
 use larkfs_vfs::{ErrandId, Error, Origin, Result, SystemCall, Vfs, Vnode};
 
+use crate::errands::ErrandCounts;
 use crate::inodes::{Inode, RwLock};
 use crate::keeper::KeeperState;
 use crate::stops::Stops;
@@ -77,6 +78,7 @@ pub struct Linux {
     random: RefCell<fastrand::Rng>,
     last_thread: Cell<u32>,
     requests: Cell<u64>,
+    pub(crate) errand_counts: ErrandCounts,
 }
 
 impl Linux {
@@ -125,6 +127,7 @@ impl Linux {
             random: fastrand::Rng::with_seed(settings.seed).into(),
             last_thread: Cell::new(0),
             requests: Cell::new(0),
+            errand_counts: ErrandCounts::default(),
         });
         linux.inodes.borrow_mut().insert(Vnode::ROOT, Rc::downgrade(&linux.root));
         linux

@@ -121,8 +121,7 @@ impl Listener {
         stream.set_read_timeout(Some(COMMAND_LIMIT)).ok()?;
         stream.set_write_timeout(Some(COMMAND_LIMIT)).ok()?;
         let request = match user.is_root() || user == rustix::process::geteuid() {
-            true => read_line((&stream).take(REQUEST_BYTES_MAX))
-                .map_err(|_| UNKNOWN_COMMAND),
+            true => read_line((&stream).take(REQUEST_BYTES_MAX)).map_err(|_| UNKNOWN_COMMAND),
             false => Err("only the node's user and root may do that"),
         };
         match request {

@@ -14,6 +14,7 @@
 //! | `openers` | Making sure that a manager knows of an open file before it deletes the file. |
 //! | `pins` | Keeping the segments of a file's earlier version. |
 //! | `lock_users` | Telling which changes rely on which locks. |
+//! | `looks` | Sharing a look at a program among its calls. |
 //! | `kills` | Refusing the changes of a program that has been killed. |
 //! | `file_tokens` | Getting the token for an open file's pages, and giving up that and its writer's. |
 //! | `chores` | Bounding the work that is done for each of thousands of files. |
@@ -37,6 +38,7 @@ mod kills;
 mod kin;
 mod lineages;
 mod lock_users;
+mod looks;
 mod move_turns;
 mod older_askers;
 mod onlooker;
@@ -120,6 +122,7 @@ struct State {
     judging: Budget,
     newer_files: dependents::NewerFiles,
     lineages: lineages::Lineages,
+    looks: looks::Looks,
     looks_at_writers: Rounds<()>,
     locks_changed: Signal,
     lost_locks: Cell<LostLocks>,
@@ -138,6 +141,7 @@ impl Session {
             view: view.clone(),
             files: files.clone(),
             chores: Chores::new(view.host()),
+            looks: Default::default(),
             looks_at_writers: Rounds::new(view.host()),
             kin: kin::Kin::new(view.host(), &kernel),
             lineages: lineages::Lineages::new(view.host(), &kernel, files),

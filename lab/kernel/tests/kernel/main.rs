@@ -36,6 +36,7 @@ mod steps;
 mod strays;
 mod stress;
 mod synchronous;
+mod thousands;
 mod turns;
 mod write_backs;
 mod writes;

@@ -28,6 +28,7 @@ pub(super) enum Line {
     Calls(u32),
     /// At their mappings, which waits for their memory's lock.
     Maps,
+    CatchUps,
     /// These wait for no page and no inode's lock.
     Prompt,
     /// Nobody repeats these before they have ended.
@@ -36,7 +37,10 @@ pub(super) enum Line {
 
 impl Line {
     fn is_on_file(self) -> bool {
-        !matches!(self, Line::Looks | Line::SecondLooks | Line::Calls(_) | Line::Maps | Line::Prompt)
+        matches!(
+            self,
+            Line::Drops(..) | Line::Raises(_) | Line::Refreshes(_) | Line::Touches(_) | Line::Others
+        )
     }
 }
 

@@ -35,7 +35,7 @@ impl Changes {
 
     /// A file does not know its directories, so a directory's move saves every file here. Their own handles report failures.
     async fn save_open_files(&self) {
-        self.writer.collect_all_stores().await;
+        self.writer.collect_stores_of(|_| true).await;
         join_all(self.files.with_writes().iter().map(|file| self.writer.commit_writes(file.ino))).await;
     }
 
@@ -53,6 +53,7 @@ impl Changes {
     async fn save_own_writes(&self, ino: Ino) -> Result<()> {
         let Some(file) = self.files.file(ino) else { return Ok(()) };
         file.end_write();
+        file.hurry_old_drop();
         self.writer.drop_written_pages(&file).await;
         self.session.collect_stores(ino).await;
         self.writer.finish(&file).await?;

@@ -12,7 +12,6 @@ use larkfs_host::{Host, Rounds};
 
 use super::Locks;
 use crate::files::{File, Sharing, User};
-use crate::session::PageChore;
 use crate::{Error, Result};
 
 pub(super) struct Saves {
@@ -34,6 +33,11 @@ impl Saves {
     }
 }
 
+/// The stores to a database's shared memory are saved only for its own locks.
+fn is_no_memory(file: &File) -> bool {
+    file.sharing.get() == Sharing::No
+}
+
 fn lacks_room(error: Error) -> bool {
     matches!(error, Error::NoSpace | Error::TooFewNodes)
 }
@@ -47,33 +51,28 @@ impl Locks {
         self.session.await_changes_of(User::ROOT).await;
         // A mapping is often an index, which programs read without the lock. So what it points to is saved first.
         let written = self.save_writes(user, locked, is_going).await;
-        // A database's shared memory is saved only for its own locks.
         let is_memory = |file: &Rc<File>| {
-            file.sharing.get() != Sharing::No && self.files.present_and_former_mappers(file).next().is_some()
+            !is_no_memory(file) && self.files.present_and_former_mappers(file).next().is_some()
         };
         let memory = self.files.file(locked).filter(is_memory).map(|it| it.ino);
-        if memory.is_none() && !self.files.has_mapped(|it| it.sharing.get() == Sharing::No) {
+        if memory.is_none() && !self.files.has_mapped(is_no_memory) {
             return written;
         }
         let own = OptionFuture::from(memory.map(|it| self.session.collect_stores(it)));
         join(own, self.saves.stores.join(|| self.clone().collect_stores())).await;
         let stored = self.save_writes(user, locked, is_going).await;
-        let own = self.writer.await_others_pages(locked);
+        let own = OptionFuture::from(memory.map(|it| self.writer.await_others_pages(it)));
         join(own, self.saves.others_pages.join(|| self.clone().await_others_pages())).await;
         written.and(stored)
     }
 
-    fn mapped(&self) -> impl Iterator<Item = Rc<File>> {
-        self.files.mapped().into_iter().filter(|it| it.sharing.get() == Sharing::No)
-    }
-
     async fn collect_stores(self) {
-        let collect = async |file: Rc<File>| self.session.collect_stores(file.ino).await;
-        self.session.chores().pages.each(PageChore::Collect, self.mapped(), collect).await;
+        self.writer.collect_stores_of(is_no_memory).await
     }
 
     async fn await_others_pages(self) {
-        let parted = self.mapped().filter(|it| it.tenure.has_parted.get());
+        let parted =
+            self.files.mapped().into_iter().filter(|it| is_no_memory(it) && it.tenure.has_parted.get());
         join_all(parted.map(|it| self.writer.await_others_pages(it.ino))).await;
     }
 
@@ -98,7 +97,7 @@ impl Locks {
                 return Ok(());
             }
 
-            if lacks_room(*error) && is_going && file.sharing.get() == Sharing::No {
+            if lacks_room(*error) && is_going && is_no_memory(file) {
                 self.session.fence_but_for_mappings(file, *error).await;
             }
             Err(*error)

@@ -26,7 +26,7 @@ const KEPT_FOR: Duration = Duration::from_secs(10);
 const MAPS_WAIT_MAX: Duration = Duration::from_secs(2);
 
 /// How old a look at a program may be. It can be sent a lock's descriptor at any time.
-#[derive(Clone, Copy)]
+#[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
 pub(crate) enum Look {
     New,
     /// For calls that are far cheaper than a look.

@@ -39,7 +39,7 @@ impl Session {
         has
     }
 
-    fn troubled_locks(&self) -> Vec<Subject> {
+    pub(super) fn troubled_locks(&self) -> Vec<Subject> {
         let mut locks = Vec::new();
         self.has_troubled_lock(|file, holding| (locks.push((file.clone(), holding.clone())), false).1);
         locks
@@ -71,12 +71,7 @@ impl Session {
 
     /// Must come before a program is judged, or it counts for all the locks of its user. `written` is the file whose
     /// contents it is about to change.
-    pub async fn look_into(
-        &self,
-        users: impl IntoIterator<Item = User>,
-        written: Option<Ino>,
-        mut look: Look,
-    ) {
+    pub async fn look_into(&self, users: impl IntoIterator<Item = User>, written: Option<Ino>, look: Look) {
         self.sync_lease();
         // A halt can last as long as a daemon, so one that bars a single file must cost nothing elsewhere.
         let may_bar = |file: &Rc<File>, it: &Holding| {
@@ -88,11 +83,7 @@ impl Session {
         if self.0.unsure_files.borrow().is_empty() || !self.has_troubled_lock(may_bar) {
             return;
         }
-        let users = users.into_iter().collect();
-        // Further locks may have fallen into doubt meanwhile.
-        while Box::pin(self.0.lineages.look_into(&users, &self.troubled_locks(), look)).await {
-            look = Look::Any;
-        }
+        Box::pin(self.share_look(users.into_iter().collect(), look)).await
     }
 
     /// The same for every lock, and for all who have unsaved writes or could make some, before writes are dropped.

@@ -13,7 +13,7 @@ use larkfs_meta::{Attr, Change, Found, ListOpen, Marking, Purpose, Query, WhichO
 
 use super::{Order, Session, inode_in};
 use crate::Result;
-use crate::files::Open;
+use crate::files::{Activity, Open};
 
 /// How long an answer about open files waits to learn which files are being created here.
 const CREATION_WAIT: Duration = Duration::from_millis(500);
@@ -34,12 +34,23 @@ impl Session {
         Ok(inode_in(answer, ino)?.attr)
     }
 
-    /// Until then, the manager takes the mark of this node's earlier process for a loss.
+    /// Until then, the manager takes the mark of this node's earlier process, or earlier lease, for a loss. Writes that are
+    /// stranded for want of room may not have theirs renewed for hours, and are not waited for.
     pub async fn await_adoption(&self, ino: Ino) {
         if let Some(file) =
             self.0.files.file(ino).filter(|_| !larkfs_base::planted("adoptions-are-overtaken"))
         {
-            file.changed.wait_until(|| !file.tenure.must_adopt_mark.get()).await;
+            let tenure = &file.tenure;
+            let is_due = || {
+                let is_old = tenure.mark().is_some_and(|it| Some(it) != self.lease());
+                tenure.must_adopt_mark.get()
+                    || is_old && (tenure.is(Activity::DroppingOldPages) || !tenure.is_stranded())
+            };
+            self.sync_lease();
+            while is_due() {
+                file.hurry_old_drop();
+                file.changed.notified().await;
+            }
         }
     }
 

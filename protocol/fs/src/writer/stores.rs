@@ -111,10 +111,11 @@ impl Writer {
         self.start_committer(file);
     }
 
-    /// [`Session::collect_stores`](crate::session::Session::collect_stores) for every file.
-    pub async fn collect_all_stores(&self) {
+    /// [`Session::collect_stores`](crate::session::Session::collect_stores) for every file that `is_chosen`.
+    pub async fn collect_stores_of(&self, is_chosen: impl Fn(&File) -> bool) {
+        let files = self.files.mapped().into_iter().filter(|it| is_chosen(it));
         let collect = async |file: Rc<File>| self.session.collect_stores(file.ino).await;
-        self.session.chores().pages.each(PageChore::Collect, self.files.mapped(), collect).await;
+        self.session.chores().pages.each(PageChore::Collect, files, collect).await;
     }
 
     /// Makes whole pages of the stores in the file's first batch, and begins to save them.

@@ -167,6 +167,35 @@ fn the_locks_of_a_node_that_fails_to_restart_are_kept_only_for_a_while() {
     assert!((seconds(9.0)..seconds(13.0)).contains(&took()), "{:?}", took());
 }
 
+/// N668.
+#[test]
+fn a_node_keeps_its_locks_if_it_loses_its_lease_late_in_the_saving_before_a_restart() {
+    let studio = rested(9, 5);
+    let owner = LockOwner { family: LockFamily::Flock, id: 1 };
+    let lock = move || Lock { owner, range: 0..u64::MAX, exclusive: true, pid: 1 };
+    let (holder, rival) = (studio.node(4), studio.node(0).fs());
+    let ino = studio.finish(studio.computers[4].spawn(async move {
+        let (attr, file) =
+            holder.fs().create(Ino::ROOT, b"locked", empty_file(), Access::Write).await.unwrap();
+        holder.fs().lock(file, lock(), false).await.unwrap();
+        attr.ino
+    }));
+    let (holder, host) = (studio.node(4), studio.computers[4].host());
+    let saved = studio.computers[4].spawn(async move {
+        holder.with_locks_reserved(host.sleep(seconds(30.0))).await;
+        holder.fs().lost_locks().count
+    });
+    let locked = studio.computers[0]
+        .spawn(async move { rival.lock(rival.open(ino, Access::Write).await?, lock(), true).await });
+    for _ in 0..2 {
+        studio.run_for(seconds(8.0));
+        studio.computers[4].pause();
+        studio.run_for(seconds(5.0));
+        studio.computers[4].resume();
+    }
+    assert_eq!((studio.finish(saved), locked.is_ready()), (0, false));
+}
+
 #[test]
 fn after_a_planned_restart_programs_do_not_wait_for_the_store_to_open() {
     let (studio, bytes) = (rested(10, 5), Bytes::from_iter((0..4 * MIB).map(|at| (at % 251) as u8)));
