@@ -1,6 +1,6 @@
 //! Finding a shard's manager.
 
-use std::cell::RefCell;
+use std::cell::{Cell, RefCell};
 use std::collections::BTreeMap;
 use std::pin::pin;
 use std::rc::Rc;
@@ -8,7 +8,7 @@ use std::time::Duration;
 
 use futures::future::{Either, OptionFuture, select};
 use larkfs_base::{Backoff, Instant, Level, NodeId, ShardId, lease_times};
-use larkfs_host::rpc::{self, CallError, Claim, Request, Waits, Window};
+use larkfs_host::rpc::{self, CallError, Claim, Place, Request, Waits, Window};
 use larkfs_map::View;
 use rand::seq::IteratorRandom;
 
@@ -49,8 +49,16 @@ pub struct Search<'a> {
     complaint: bool,
     evidence: Evidence,
     claim: Option<Claim>,
+    standing: Standing,
     /// For the next request that stays in hand.
     patience: Duration,
+}
+
+/// An attempt's part in the shard's window. One that the manager holds waits for a third party, and says nothing of its load.
+#[derive(Default)]
+struct Standing {
+    place: Cell<Option<Place>>,
+    is_held: Cell<bool>,
 }
 
 /// A request that has been sent to a shard's manager, which may take long.
@@ -58,6 +66,7 @@ struct Sent<'a, F> {
     router: &'a Router,
     shard: ShardId,
     target: NodeId,
+    standing: &'a Standing,
     is_current: F,
     given_up_at: Instant,
 }
@@ -78,6 +87,7 @@ impl Router {
             complaint: false,
             evidence: Evidence::default(),
             claim: None,
+            standing: Standing::default(),
             patience: ANSWER_TIME_MAX,
         }
     }
@@ -119,7 +129,9 @@ impl Search<'_> {
         let view = &self.router.view;
         let new = || Rc::new(Window::new(view.host()));
         let window = self.router.windows.borrow_mut().entry(self.shard).or_insert_with(new).clone();
-        let _place = OptionFuture::from(self.claim.map(|claim| window.enter(R::METHOD, claim))).await;
+        let claim = self.claim.filter(|_| !self.standing.is_held.take());
+        self.standing.place.take();
+        self.standing.place.set(OptionFuture::from(claim.map(|claim| window.enter(R::METHOD, claim))).await);
         if self.attempts >= 2 {
             view.host().sleep(view.host().jitter(self.backoff.next_pause())).await;
         }
@@ -147,11 +159,12 @@ impl Search<'_> {
         if view.host().now() - began >= self.patience {
             self.patience *= PATIENCE_GROWTH;
         }
+        let has_place = self.standing.place.take().is_some();
         match reply {
             Ok(Err(Redirect::NotManager { .. })) => {}
-            // It may have been meant to wait.
-            Ok(_) if self.claim.is_none() => {}
-            Ok(_) => window.note_answer(view.host().now() - began),
+            Ok(_) if has_place => window.note_answer(view.host().now() - began),
+            Ok(_) => {}
+            Err(_) if self.standing.is_held.get() => {}
             Err(_) => window.note_failure(),
         }
         // Waiting for a silent manager has been pause enough, and its successor may be ready at any moment.
@@ -196,8 +209,8 @@ impl Search<'_> {
                     view.rpc().call_via(replica, manager, request, ANSWER_TIME_MAX).await
                 }
                 _ if view.map().allows(Level(9)) && !larkfs_base::planted("late-calls-are-repeated") => {
-                    let sent =
-                        Sent { router: self.router, shard: self.shard, target, is_current, given_up_at };
+                    let Search { router, shard, ref standing, .. } = *self;
+                    let sent = Sent { router, shard, target, standing, is_current, given_up_at };
                     view.rpc().call_while_in_hand(target, request, ANSWER_TIME_MAX, &sent).await
                 }
                 _ => view.rpc().call(target, request, ANSWER_TIME_MAX).await,
@@ -297,6 +310,11 @@ impl<F: Fn() -> bool> Waits for Sent<'_, F> {
                 };
             managers.borrow_mut().extend(manager.map(|it| (shard, it)));
         });
+    }
+
+    fn note_held(&self) {
+        self.standing.place.take();
+        self.standing.is_held.set(true);
     }
 
     fn goes_on(&self) -> bool {

@@ -6,10 +6,10 @@ use std::rc::Rc;
 use std::time::Duration;
 
 use larkfs_base::{Bytes, Ino, MIB};
-use larkfs_fs::{Client, Kind, SetAttr};
+use larkfs_fs::{Access, Client, Kind, Place, SetAttr};
 use larkfs_world::World;
 
-use crate::cluster::{Workstation, cluster_with_stores, manager_and_others, new};
+use crate::cluster::{Workstation, cluster_with_stores, manager_and_others, new, noise, time_of};
 
 const STORES: usize = 6;
 const SECOND: Duration = Duration::from_secs(1);
@@ -200,4 +200,29 @@ fn a_change_does_not_stay_with_a_manager_that_has_lost_its_replicas() {
     others.for_each(|it| world.cut(&manager.computer, &it.computer));
     let call = ws[STORES].computer.spawn(create(ws[STORES].node.fs(), 1));
     assert!(world.run_until(7 * SECOND, || call.is_ready()));
+}
+
+/// N1041. The calls that wait for the slow machine cost the manager nothing, so they must not shut their node's window.
+#[test]
+fn calls_that_wait_for_a_slow_writer_hold_up_no_other_file() {
+    let Crowd { world, ws, .. } = Crowd::new(99, 2);
+    let (sound, slow, reader) = (&ws[0], &ws[STORES], &ws[STORES + 1]);
+    let [log, frames @ ..] =
+        std::array::from_fn::<_, 31, _>(|it| sound.save(Ino::ROOT, &it.to_string(), noise(0, 70_000)));
+    let handles = frames.map(|it| slow.open_with_token(it));
+    slow.computer.set_link_rate(Some(5_000_000));
+    handles.iter().for_each(|&it| slow.write(it, Place::At(0), noise(1, 200_000)).unwrap());
+    let reads = frames.map(|ino| {
+        let fs = reader.node.fs();
+        reader.computer.spawn(async move { fs.fill_pages(fs.open(ino, Access::Read).await?, 0, 4096).await })
+    });
+    let (began, writing, following) =
+        (world.now(), sound.open(log, Access::Write), reader.open(log, Access::Read));
+    while !reads.iter().all(|it| it.is_ready()) {
+        sound.write(writing, Place::At(0), noise(2, 10)).unwrap();
+        let took = time_of(&world, || drop(reader.fill(log, following).unwrap()));
+        assert!(took < SECOND, "after {:?}, a read of the log took {took:?}", world.now() - began);
+        world.run_for(SECOND / 10);
+    }
+    assert!(world.now() - began > 8 * SECOND, "the frames came too soon");
 }

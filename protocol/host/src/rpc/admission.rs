@@ -133,7 +133,7 @@ struct State {
 pub(super) struct Admission(Rc<(Host, RefCell<State>)>);
 
 /// Held while a request is worked on.
-pub(super) struct Place(Admission, Passage);
+pub struct Place(Admission, Passage);
 
 pub(super) enum Admitted {
     Now(Place),

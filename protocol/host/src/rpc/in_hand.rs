@@ -25,6 +25,8 @@ impl Request for IsInHand {
 pub trait Waits {
     /// Called in each period, when a third of it is left.
     fn look_around(&self);
+    /// The peer has found the time to say that it has the call, which therefore waits for something else.
+    fn note_held(&self) {}
     /// Asked at the end of each period.
     fn goes_on(&self) -> bool;
 }
@@ -74,7 +76,11 @@ impl Rpc {
         let mut answer = pin!(self.call(to, &question, Duration::MAX));
         loop {
             match host.until(end, &mut answer).await {
-                Ok(answer) => return answer == Ok(true),
+                Ok(Ok(true)) => {
+                    caller.note_held();
+                    return true;
+                }
+                Ok(_) => return false,
                 Err(_) if recent_reply().is_some() && caller.goes_on() => end = host.now() + gap_max,
                 Err(_) => return false,
             }

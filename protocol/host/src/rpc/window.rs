@@ -8,7 +8,7 @@ use std::cell::Cell;
 use std::time::Duration;
 
 use super::Method;
-use super::admission::{Admission, Claim};
+use super::admission::{Admission, Claim, Place};
 use crate::Host;
 
 /// Longer than an answer waits for a node that has died, and shorter than a call waits before it is [asked after](super::in_hand).
@@ -30,7 +30,7 @@ impl Window {
     }
 
     /// The call may be under way until the result is dropped.
-    pub async fn enter(&self, method: Method, claim: Claim) -> impl Drop + use<> {
+    pub async fn enter(&self, method: Method, claim: Claim) -> Place {
         self.calls.admit_own(method, Claim { bytes: STEPS_PER_CALL, ..claim }).place().await
     }
 
