@@ -499,6 +499,8 @@ The *first audit of the code* is the [hostile reading of `d214d2e`](../open-bugs
 - [N920](N920-elections-began-again.md): Elections began again while all connections stayed slow.
 - [N980, N981, N982](N980-N981-N982-N983-finds-beside-the-crowds.md): A killed program outlives a paused node, a follower read an append at the wrong place, and moves of directories hung.
 - [N1020](N1020-a-slow-reader-got-one-read-a-second.md): A reader that computes got one read a second.
+- [N1024](N1024-a-start-took-the-cover-away.md): A start took the cover away from above a read-only directory.
+- [N1041](N1041-a-third-machine-shut-the-window.md): Calls that waited for a slow machine held up their node's other calls.
 - [N1040](N1040-movers-queued-behind-their-own-waiters.md): After a failover, directories moved once in 6 s.
 - [N983](N983-a-restart-marked-every-open-file.md): A restart marked every file that was open with `O_RDWR`.
 - [N940](N940-status-hid-standstills.md): Status said only `ok` while calls stood still for minutes.

@@ -44,7 +44,8 @@ pub fn clear(dir: &Path, data: &Path) -> Result<bool, MountError> {
     let hold = rustix::fs::open(dir, OFlags::PATH | OFlags::CLOEXEC, Mode::empty())?;
     let _is_busy = unmount(dir, UnmountFlags::FORCE);
     // A container that has bound the first gets only what is mounted on top of that.
-    let kept = former.iter().rev().position(|mount| mount.is_larkfs()).unwrap_or(0) + 1;
+    let lowest = |is_it: fn(&table::Entry) -> bool| former.iter().rev().position(is_it);
+    let kept = lowest(table::Entry::is_larkfs).or(lowest(table::Entry::is_own_fuse)).unwrap_or(0) + 1;
     former
         .iter()
         .skip(if geteuid().is_root() { kept } else { 0 })
