@@ -64,6 +64,7 @@ The *first audit of the code* is the [hostile reading of `d214d2e`](../open-bugs
 - [N82](N82-write-that-follows-a-save-is-dropped.md): A cut drops a write that follows a save.
 - [N83](N83-later-write-outlives-a-dropped-one.md): A later write outlives a dropped one.
 - [N84](N84-earlier-write-lands-on-a-later-save.md): An earlier write lands on a later save, with no fault.
+- [N84, L28](N84-L28-two-machines-store-to-one-byte.md): Of two machines' stores to one byte, one was lost in silence.
 - [N85](N85-returning-node-reads-doomed-writes.md): A returning node reads writes that are about to be dropped.
 - [N86](N86-interleaved-rows-are-dropped.md): Writes between many ranges of another machine are dropped.
 - [N87](N87-late-store-undoes-a-revert.md): A late store undoes a save that repeats the old bytes.

@@ -1,7 +1,6 @@
 """One machine writes to a file, and saves nothing. Another then stores to the same bytes, and saves them.
 
 Exits 1 unless each file ends as it would on a local disk. With `both_store`, the first uses a mapping too.
-With `both_have_the_page`, neither store makes a request, so nothing tells which is the earlier.
 """
 
 import mmap
@@ -50,30 +49,10 @@ def both_held(here, there):
     return b"new new!KEPT"
 
 
-def both_have_the_page(here, there, is_saver_later):
-    with open(here, "r+b") as first, mmap.mmap(first.fileno(), 0) as other:
-        with open(there, "r+b") as second, mmap.mmap(second.fileno(), 0) as saver:
-            assert other[:3] == saver[:3] == b"old"
-            for mapping in (other, saver) if is_saver_later else (saver, other):
-                mapping[:3] = b"one" if mapping is other else b"two"
-            saver.flush()
-        other.flush()
-    return (b"two" if is_saver_later else b"one") + b" old old "
-
-
-def saver_stores_first(here, there):
-    return both_have_the_page(here, there, False)
-
-
-def saver_stores_last(here, there):
-    return both_have_the_page(here, there, True)
-
-
 def case(cluster):
     orders = {
         "": [write_beside_a_mapping],
         "both_store": [both_held, store_before_an_open, store_before_a_new_version],
-        "both_have_the_page": [saver_stores_first, saver_stores_last],
     }
     shows = False
     for order in orders["".join(sys.argv[1:])]:

@@ -5,6 +5,7 @@ mod appends;
 mod browsers;
 mod caching;
 mod cluster;
+mod collisions;
 mod crowded_logs;
 mod ends;
 mod failed_mappers;

@@ -15,6 +15,8 @@ pub(crate) struct StoredPage {
     pub bytes: Bytes,
     /// Not zero for each byte that has been stored to.
     marks: Bytes,
+    /// What those bytes held before. `None` if that is not known.
+    originals: Option<Bytes>,
 }
 
 impl StoredPage {
@@ -24,6 +26,12 @@ impl StoredPage {
         {
             *target = if mark != 0 { byte } else { *target };
         }
+    }
+
+    /// Whether a stored byte has a third value in `saved`, which is neither its old one nor its new one.
+    pub fn collides_with(&self, saved: &[u8]) -> bool {
+        let bytes = self.bytes.iter().zip(&*self.marks).zip(self.originals.iter().flatten());
+        bytes.zip(saved).any(|(((new, &mark), old), saved)| mark != 0 && saved != old && saved != new)
     }
 
     /// The runs of stored bytes. If there are over `count_max`, one range covers them all.
@@ -47,7 +55,14 @@ impl StoredPage {
         marks.resize(len, 0);
         later.paint(0, &mut bytes);
         marks.iter_mut().zip(&*later.marks).for_each(|(mark, later)| *mark |= later);
-        StoredPage { bytes: bytes.into(), marks: marks.into() }
+        let originals = self.originals.as_ref().zip(later.originals.as_ref()).map(|(first, later)| {
+            let mut originals = later.to_vec();
+            originals.resize(len, 0);
+            let stored = originals.iter_mut().zip(first).zip(&*self.marks).filter(|&(_, &mark)| mark != 0);
+            stored.for_each(|((original, &first), _)| *original = first);
+            originals.into()
+        });
+        StoredPage { bytes: bytes.into(), marks: marks.into(), originals }
     }
 }
 
@@ -60,8 +75,9 @@ pub(crate) struct Stores {
 }
 
 impl Stores {
-    /// The bytes in which `new` differs from `old`. Both begin at `offset`, which is the start of a page.
-    pub fn between(offset: u64, old: &[u8], new: &[u8]) -> Stores {
+    /// The bytes in which `new` differs from `old`. Both begin at `offset`, which is the start of a page. Unless `old`
+    /// `is_original`, it only says which bytes count as stored to.
+    pub fn between(offset: u64, old: &[u8], new: &[u8], is_original: bool) -> Stores {
         let pages = (offset..).step_by(PAGE_BYTES).zip(old.chunks(PAGE_BYTES).zip(new.chunks(PAGE_BYTES)));
         let (changed, same): (Vec<_>, Vec<_>) = pages.partition(|(_, (old, new))| old != new);
         let restated = same.into_iter().map(|(at, (page, _))| at..at + page.len() as u64).reduce(hull);
@@ -69,7 +85,9 @@ impl Stores {
             let extra = u8::from(larkfs_base::planted("pages-are-written-whole"));
             let marks = old.iter().zip(new).map(|(old, new)| (old ^ new) | extra).collect();
             // A copy, so that one page does not keep the memory of a whole request.
-            (offset, StoredPage { bytes: Bytes::copy_from_slice(new), marks })
+            let (bytes, originals) =
+                (Bytes::copy_from_slice(new), is_original.then(|| Bytes::copy_from_slice(old)));
+            (offset, StoredPage { bytes, marks, originals })
         });
         Stores { pages: changed.collect(), restated }
     }

@@ -1,6 +1,6 @@
 //! Fencing a file: dropping its unsaved writes, and failing the handles that may have made them.
 //!
-//! This is the only way in which accepted writes are lost. Handles that are opened afterwards work as usual. The node keeps
+//! Accepted writes are lost only in the ways of this file. Handles that are opened afterwards work as usual. The node keeps
 //! no record of the loss: that is the manager's, so that every node judges the file alike.
 
 use std::collections::BTreeSet;
@@ -59,6 +59,16 @@ impl Session {
             }
         }
         self.let_go(vec![Token::Inode(file.ino)]);
+    }
+
+    /// Stores have given way to another node's. Their pages have gone, and all other stores are saved, so the mappings go on working.
+    pub fn report_collision(&self, file: &File, authors: &BTreeSet<User>) {
+        tracing::warn!(ino = %file.ino, "another machine has stored to the same bytes of a file");
+        self.host().meters().add("client_store_collisions", 1);
+        let dropped = Dropped { error: Error::WritesLost, for_good: false };
+        self.0.files.present_and_former_mappers(file).for_each(|it| it.note_dropped(dropped));
+        self.record_loss(file, dropped.error, authors);
+        file.note_change();
     }
 
     fn drop_unsent(&self, file: &File, error: Error) -> Vec<Batch> {

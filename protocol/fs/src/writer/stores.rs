@@ -3,6 +3,9 @@
 //! An array of integers has a thousand runs of changed bytes in a page, and each would become an extent. So the changed
 //! bytes are laid over the committed ones, and the pages are written whole. Only another node's parting commit can come
 //! in between. The manager then refuses the pages, and they are merged again.
+//!
+//! If that commit has changed a byte that was stored to here as well, nothing tells which store was the later. The other may
+//! have been confirmed, so the stores to that page give way, with an error.
 
 use std::rc::Rc;
 
@@ -25,7 +28,7 @@ use crate::{Error, Place, Result};
 const COMPARED_IN_PLACE_BYTES_MAX: usize = 16 * KIB;
 /// After these, which take ten seconds, the bytes beneath the stores count as lost.
 const FETCHES_MAX: usize = 40;
-/// A buffered page takes twice its size, with its marks, and one that waits in the kernel's request only its size. Batches are
+/// A buffered page takes three times its size, with its marks and old bytes, and one that waits in the kernel's request only its size. Batches are
 /// saved one at a time, so there is no use in buffering more than two (journal/bugs/B12-memory-beyond-the-allowance.md).
 pub(super) const CHARGE_PER_BYTE: usize = 8;
 
@@ -41,6 +44,7 @@ impl Writer {
                 .fail_next_unlocks(&file, &failed.filter_map(|it| Some(User::new(it.user?.uid))).collect());
             return Err(Error::WritesLost);
         }
+        let is_original = old.is_some() && !self.session.may_be_overtaken(&file);
         // The kernel does not say who has stored. It was somebody who has the file open for reading and writing.
         let check_mappers = || {
             self.session.sync_lease();
@@ -70,7 +74,8 @@ impl Writer {
                 return Err(Refusal::FileTooLarge.into());
             }
             let (len, compare) = (new.len(), move || {
-                Stores::between(offset, &old.unwrap_or_else(|| new.iter().map(|byte| !byte).collect()), &new)
+                let old = old.unwrap_or_else(|| new.iter().map(|byte| !byte).collect());
+                Stores::between(offset, &old, &new, is_original)
             });
             let stores = match len <= COMPARED_IN_PLACE_BYTES_MAX {
                 true => compare(),
@@ -125,10 +130,14 @@ impl Writer {
         let pages = Vec::from_iter(stores.pages);
         self.session.host().charge(Work::Items(pages.len()));
         for _ in 0..FETCHES_MAX {
-            if let Some(merged) = self.merge(file.ino, &pages, file.tenure.is_overtaken()).await {
-                if let Some(batch) = file.buffer.borrow_mut().batch(number) {
+            if let Some((merged, has_collided)) = self.merge(file, &pages).await {
+                let authors = file.buffer.borrow_mut().batch(number).map(|batch| {
                     batch.merged = Some(merged);
                     self.start_saving(file, batch);
+                    batch.users.clone()
+                });
+                if let Some(authors) = authors.filter(|_| has_collided) {
+                    self.session.report_collision(file, &authors);
                 }
                 return;
             }
@@ -140,11 +149,13 @@ impl Writer {
     }
 
     /// `None` if some of the committed bytes cannot be fetched. The manager checks all that an overtaken commit writes, so that
-    /// has only the stored bytes, as far as it has room to name them.
-    async fn merge(&self, ino: Ino, pages: &[Page], is_overtaken: bool) -> Option<Merged> {
+    /// has only the stored bytes, as far as it has room to name them. Also returns whether any page's stores have given way.
+    async fn merge(&self, file: &File, pages: &[Page]) -> Option<(Merged, bool)> {
+        let (ino, is_overtaken) = (file.ino, file.tenure.is_overtaken());
         let end_of = |(offset, page): &Page| offset + page.bytes.len() as u64;
         let runs = Vec::from_iter(pages.chunk_by(|one, next| end_of(one) == next.0).map(<[Page]>::to_vec));
         let (mut plans, mut version, mut window) = (Vec::new(), u64::MAX, None::<Rc<InodeView>>);
+        let mut size = u64::MAX;
         for run in &runs {
             let (mut at, end) = (run[0].0, end_of(&run[run.len() - 1]));
             let mut plan = Plan::new(at..end, end);
@@ -155,6 +166,7 @@ impl Writer {
                 };
                 let known_to = if at < view.attr.size { end.min(view.mapped.end) } else { end };
                 plan.add_extents(&view.extents, at..known_to);
+                size = size.min(view.attr.size);
                 (at, version, window) = (known_to, version.min(view.attr.version), Some(view));
             }
             plans.push(plan);
@@ -163,10 +175,19 @@ impl Writer {
         let fetches = plans.into_iter().map(|plan| plan.fetch(host, &self.cache, Location::MayBeOld));
         let committed = try_join_all(fetches).await.ok()?;
         let runs_per_page = (WRITES_PER_COMMIT_MAX / pages.len().max(1)).max(1);
+        let may_collide = file.tenure.has_made_way.get();
         let merge = move || {
+            let mut has_collided = false;
             let edits = runs.into_iter().zip(committed).flat_map(|(run, committed)| {
                 let (start, mut bytes) = (run[0].0, committed.pieces().concat());
-                run.iter().for_each(|(at, page)| page.paint(0, &mut bytes[(at - start) as usize..]));
+                let within_file = bytes.len().min(size.saturating_sub(start) as usize);
+                for (at, page) in &run {
+                    let first = (at - start) as usize;
+                    match may_collide && page.collides_with(&bytes[first.min(within_file)..within_file]) {
+                        true => has_collided = true,
+                        false => page.paint(0, &mut bytes[first..]),
+                    }
+                }
                 let stored_in = |(at, page): &Page| {
                     let first = (at - start) as usize;
                     page.runs(runs_per_page).into_iter().map(move |it| first + it.start..first + it.end)
@@ -180,7 +201,7 @@ impl Writer {
                     .into_iter()
                     .map(move |it| Edit::Put(Place::Within(start + it.start as u64), bytes.slice(it).into()))
             });
-            Merged { edits: edits.collect(), version }
+            (Merged { edits: edits.collect(), version }, has_collided)
         };
         Some(host.blocking(Lane::Compute, merge).await)
     }
