@@ -1,19 +1,17 @@
-# N963: `larkfs restart` gives `SIGBUS` for a page that never changed
+# N963: `larkfs restart` gave `SIGBUS` for a page that never changed
 
-Found by an independent test of shared logs and locks. **It is open**, and 40c8c4e3 has it too.
+**Who found it.** An independent test of shared logs and locks. 40c8c4e3 has it too.
 
-## How it showed
-Machines changed a file's size under `flock`, by `ftruncate` up and down and then a write. One restarted its node. A program there loaded the file's first byte through a mapping, waited about 6 s, and died of `SIGBUS`. The file's other users waited too.
-It takes about 20 restarts. Without the truncations, 35 showed nothing. It is akin to [W10](W10-failed-fills.md), but that bug's remedy, a lock round both changes, is followed here.
+**How it showed.** Machines changed a file's size under `flock`, by `ftruncate` up and down and then a write. One restarted its node. A program there loaded the file's first byte through a mapping, waited about 6 s, and died of `SIGBUS`. It took 20 to 60 restarts.
 
-## Cause
-This is read from the log, and was not traced. The new node cuts the kernel's size, and that cut waits for the page that is being filled. By then another machine has lengthened the file within that page, so `vfs/fills.rs` finds `shows_strays` and refuses.
-Linux tries again at once, so the cut never gets the page. The third refusal is `SIGBUS`.
+**Cause.** The node had stopped just after a truncation, with a note that its caller might yet clear the rest of the last page. The new node could not tell whether that was over, so it dropped the page, and took the end of that drop for the end of the cut.
+But the drop stood behind a fill. Another machine had lengthened the file within the page, so the fill waited for the end of the cut, and was refused after 2 s. Linux tries again before the drop gets the page, and the third refusal is `SIGBUS`.
 
-## What might cure it
-Neither has been tried, for lack of time.
-- After a restart, begin no such cut while a fill of its page waits or the token for the map is lacking. The fill then settles the size, as at other times.
-- Answer the fill with the cut's version, and drop the page once the cut has ended.
+**Fix** (`inherit_cut` in `vfs/settling.rs`). Whoever can cut is noted by thread. An errand's cut ends with its thread, and a program's as soon as any request shows that the inode's lock has passed. With neither note there is no cut. The drop stays only as a second sign of a program's.
 
-## Test
-`kernel/restart_refuses_a_page.py`, which is expected to fail. It does not force the race, but restarts nodes for up to two minutes, and so runs in `make test-long`.
+**Cost.** None. It makes fewer drops.
+
+**Wrong guess.** That the cut was the new node's own, and had begun before other machines' saves were announced to it. A cure for that was built, and the script showed the bug again after 73 s. In the model such a cut holds the other machine's write back, and so is harmless.
+The log had the clue: no thread was known to be resizing.
+
+**Tests.** `a_load_outlasts_a_restart_that_follows_a_truncation` in `lab/kernel` forces the race, and fails without the fix. `kernel/crash_after_a_truncation.py` showed it in four rounds of six. `kernel/restart_refuses_a_page.py` restarts real nodes for two minutes.

@@ -113,3 +113,28 @@ fn a_late_errand_clears_nothing() {
         });
     }
 }
+
+/// N963. The node dies just after a truncation has returned, and the file then grows within its last page.
+#[test]
+fn a_load_outlasts_a_restart_that_follows_a_truncation() {
+    let node = Cell::new(None);
+    at_each_step(|scene @ &Scene { world, here, there, path, .. }| {
+        there.save(path, [1; 300]);
+        let (reader, writer) = (here.open(path), scene.open(flags(AccessMode::ReadWrite)));
+        let (stop, cut) = scene.stop(async move |_| writer.truncate(100).await.map(|()| writer));
+        kill_node(scene);
+        drop(stop);
+        world.run_for(Duration::from_millis(100));
+        if cut.0.borrow().is_none() {
+            node.set(Some(start_node(scene)));
+            return drop(scene.finish(cut));
+        }
+        scene.finish(scene.write_there(100, vec![2; 100]));
+        let mapping = reader.clone();
+        let loaded = start(here, async move { mapping.load(0, 1).await });
+        node.set(Some(start_node(scene)));
+        assert_eq!(scene.finish(loaded), Ok(vec![1]), "a fill was refused");
+        assert_eq!(here.on(&reader, async |it| it.stat().await.unwrap().size), 200);
+        assert_eq!(here.on(&reader, async |it| it.load(99, 2).await), Ok(vec![1, 2]));
+    });
+}
