@@ -18,3 +18,15 @@ Both are still open. These cures were weighed, and none was built.
 The rule for padded pages would fit: no size rises until 100 ms after such an answer, and the reader is hurried meanwhile. But every save that lengthens the file would then wait that long beside one such reader, and a reader that is stopped would still mix.
 
 **N814.** `failed_mappers.rs` shows it in the model. A page is shared by all mappings of an inode, and Linux maps one that is there without asking. So the failed mapping can be refused only by retiring the vnode, which fails the readers that have it open too. That is worse than the bug.
+
+## N814 has been narrowed
+The vnode was retired only at the moment of the loss. So a reader that had long gone still left the failed mapping its pages, and those of every later program. It is now retired as soon as only failed handles are left (`retire_if_spent`).
+`nor_one_that_a_reader_has_left_behind` fails without that. It costs a look at one handle for each release of a file that has been stored to.
+
+Two forms remain, for which these cures were weighed and not built:
+
+| Form | Cure | Why not |
+|---|---|---|
+| A healthy descriptor is still open | Retire the vnode, and serve its readers | Each page that they read is the failed mapping's too: `filemap_map_pages` sends no request, and an open handle cannot be given direct I/O. |
+| | Fail those readers | They have lost nothing. The failed program has been told, and sees only saved bytes. |
+| Nothing has been stored | Retire the vnode all the same | That would meet every program that has lost a `write` through `O_RDWR`, with no mapping. Where the file is bound into a container, each later `open` would give `ESTALE`. |

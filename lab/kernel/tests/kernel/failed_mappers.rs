@@ -73,6 +73,23 @@ fn a_failed_mapping_cannot_use_the_page_that_a_reader_brings_in() {
     });
 }
 
+#[test]
+fn nor_one_that_a_reader_has_left_behind() {
+    at_each_step(|scene @ &Scene { world, here, path, .. }| {
+        let (reader, failed) = begin(scene);
+        store(scene, &failed, 1);
+        here.on(&failed, async |it| it.fence());
+        world.run_for(LEASE_ENDS);
+        assert!(!is_saved(scene, &failed), "the case is not set up");
+        scene.finish(start(here, async move { reader.read(0, 1).await.and(reader.close().await) })).unwrap();
+        world.run_for(Duration::from_secs(1));
+        let works = || here.on(&failed, async |it| it.load(0, 1).await.is_ok());
+        assert!(!works(), "the failed mapping works");
+        assert_eq!(here.on(&here.open(path), async |it| it.read(0, 2).await.unwrap()), [0, 0]);
+        assert!(!works(), "the failed mapping works beside a later reader");
+    });
+}
+
 /// The failed program's page still shows its lost write, and is written back only after the new job's `open` has come.
 #[test]
 fn a_new_job_brings_no_lost_write_back() {
