@@ -65,6 +65,7 @@ The *first audit of the code* is the [hostile reading of `d214d2e`](../open-bugs
 - [N83](N83-later-write-outlives-a-dropped-one.md): A later write outlives a dropped one.
 - [N84](N84-earlier-write-lands-on-a-later-save.md): An earlier write lands on a later save, with no fault.
 - [N84, L28](N84-L28-two-machines-store-to-one-byte.md): Of two machines' stores to one byte, one was lost in silence.
+- [N212](N212-a-lost-locks-child-stored-through-a-strangers-descriptor.md): A lost lock's child stored through a stranger's descriptor.
 - [N85](N85-returning-node-reads-doomed-writes.md): A returning node reads writes that are about to be dropped.
 - [N86](N86-interleaved-rows-are-dropped.md): Writes between many ranges of another machine are dropped.
 - [N87](N87-late-store-undoes-a-revert.md): A late store undoes a save that repeats the old bytes.
@@ -520,7 +521,7 @@ The *first audit of the code* is the [hostile reading of `d214d2e`](../open-bugs
 - [N812, N873](N812-N873-a-purge-dropped-pinned-pages.md): A purge dropped pages that a direct read had pinned.
 - [N874](N874-a-kill-can-still-lose-direct-input.md): On older kernels, a killed program can still lose another's direct input. It is open.
 - [N974](N974-a-store-saves-part-of-a-killed-write.md): A store saved one page of a killed write.
-- [N963](N963-a-restart-refuses-a-page.md): A restart gives `SIGBUS` for a page that never changed. It is open.
+- [N963](N963-a-restart-refuses-a-page.md): A restart gave `SIGBUS` for a page that never changed.
 - [N871, N872](N871-N872-the-bar-refused-needlessly.md): The bar refused calls that could have waited.
 - [N726](N726-a-copy-is-refused-after-a-stop.md): `copy_file_range` gives `EPERM` after a clean stop and start.
 - [N705](N705-an-exited-mover-kept-its-turn.md): Renames waited for programs that had exited.

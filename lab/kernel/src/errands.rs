@@ -397,6 +397,11 @@ impl Kernel for Linux {
         ready(Vec::new()).boxed_local()
     }
 
+    /// No descriptor is ever sent.
+    fn storable_by_family(&self, _: u32) -> Finished<Option<Vec<Ino>>> {
+        ready(Some(Vec::new())).boxed_local()
+    }
+
     /// No thread has one but the root.
     fn working_directories(&self) -> Finished<Vec<Ino>> {
         ready(Vec::new()).boxed_local()

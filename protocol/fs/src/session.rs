@@ -15,6 +15,7 @@
 //! | `pins` | Keeping the segments of a file's earlier version. |
 //! | `lock_users` | Telling which changes rely on which locks. |
 //! | `looks` | Sharing a look at a program among its calls. |
+//! | `borrowers` | Finding the holders of a lost lock who store through a stranger's descriptor. |
 //! | `kills` | Refusing the changes of a program that has been killed. |
 //! | `file_tokens` | Getting the token for an open file's pages, and giving up that and its writer's. |
 //! | `chores` | Bounding the work that is done for each of thousands of files. |
@@ -26,6 +27,7 @@
 //! | `onlooker` | Giving back the tokens of a file that another node is likely to change. |
 //! | `sweep` | Giving back idle tokens, and leaving the rolls of idle shards. |
 
+mod borrowers;
 mod cached;
 mod calls;
 mod chores;
@@ -64,6 +66,7 @@ use larkfs_host::{Budget, Host, Rounds, Signal};
 use larkfs_map::{HeldLease, View};
 use larkfs_meta::{HasOpenSave, ListShown, Router, Serial, Token};
 
+pub(crate) use self::borrowers::Family;
 use self::calls::ShardSession;
 pub(crate) use self::calls::{Order, Waiter, inode_in};
 pub(crate) use self::chores::{CallChore, Chores, PageChore};
@@ -124,6 +127,7 @@ struct State {
     lineages: lineages::Lineages,
     looks: looks::Looks,
     looks_at_writers: Rounds<()>,
+    looks_for_borrowers: Rounds<Rc<[borrowers::Finding]>>,
     locks_changed: Signal,
     lost_locks: Cell<LostLocks>,
     displaced: RefCell<displaced::Displaced>,
@@ -163,6 +167,7 @@ impl Session {
             unsure_files: RefCell::default(),
             judging: Budget::new(1),
             newer_files: Default::default(),
+            looks_for_borrowers: Rounds::new(view.host()),
             displaced: RefCell::default(),
             locks_changed: Signal::default(),
             lost_locks: Cell::default(),

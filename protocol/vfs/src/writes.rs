@@ -454,6 +454,7 @@ impl Vfs {
         let pages = self.pages.of(vnode).ok_or(Error::Unusable)?;
         let _locked = (pages.writing.former_ends.begin_request(), pages.writing.pauses.idle());
         pages.writing.contest.end();
+        self.client_of(origin).note_caller(fh.handle()).await;
         self.hear_witnesses(&pages).await;
         let append = pages.writing.awaiting_fsync.take().filter(|it| it.0 == origin.thread);
         let saved =
@@ -475,6 +476,7 @@ impl Vfs {
         self.note_close(&pages, fh);
         pages.writing.closes.note(fh, origin.thread);
         pages.writing.contest.end();
+        self.client_of(origin).note_caller(fh.handle()).await;
         self.remove_remnants(&pages, origin.thread).await;
         self.hear_witnesses(&pages).await;
         let owner = LockOwner { family: LockFamily::Fcntl, id: lock_owner };

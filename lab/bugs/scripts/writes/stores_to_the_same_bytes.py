@@ -1,6 +1,6 @@
-"""Two machines have a page, and store to the same bytes before either has saved. Nothing tells which store is the later.
+"""Two machines have a page, and store to the same bytes before either has saved. Nothing tells which came later.
 
-Exits 1 if a store that `msync` has confirmed is missing, unless the other is later and confirmed too, or if neither is kept.
+Exits 1 unless the file holds the last store that `msync` has confirmed.
 With `killed`, the first store is that of a job which is then killed.
 """
 

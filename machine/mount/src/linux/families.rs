@@ -9,15 +9,17 @@ use std::fs;
 /// For each list of threads, how many processes descend from theirs.
 pub fn count_descendants(lists: Vec<Vec<u32>>) -> Vec<u32> {
     let mut children = BTreeMap::new();
-    let mut count = |mut unvisited: Vec<u32>| {
-        let mut found = BTreeSet::new();
-        while let Some(parent) = unvisited.pop() {
-            let own = children.entry(parent).or_insert_with(|| children_of(parent));
-            unvisited.extend(own.iter().filter(|&&child| found.insert(child)));
-        }
-        found.len() as u32
-    };
-    lists.into_iter().map(&mut count).collect()
+    lists.into_iter().map(|threads| descendants(threads, &mut children).len() as u32).collect()
+}
+
+/// `children` has the lists that have been read already.
+pub(super) fn descendants(mut unvisited: Vec<u32>, children: &mut BTreeMap<u32, Vec<u32>>) -> BTreeSet<u32> {
+    let mut found = BTreeSet::new();
+    while let Some(parent) = unvisited.pop() {
+        let own = children.entry(parent).or_insert_with(|| children_of(parent));
+        unvisited.extend(own.iter().filter(|&&child| found.insert(child)));
+    }
+    found
 }
 
 /// Linux lists them by thread.

@@ -2,6 +2,7 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::os::fd::{AsFd, AsRawFd, OwnedFd};
+use std::os::unix::fs::MetadataExt;
 use std::path::PathBuf;
 use std::{fs, io, mem};
 
@@ -12,6 +13,7 @@ use rustix::io::Errno;
 use rustix::process::{Pid, PidfdFlags, PidfdGetfdFlags, pidfd_getfd, pidfd_open};
 
 use super::callers::{LookFailed, read, try_read, unless_failed};
+use super::families::descendants;
 
 const ANCESTORS_MAX: usize = 4096;
 
@@ -76,6 +78,25 @@ pub fn mapped_by(processes: &[u32], mut files: Vec<Ino>) -> Vec<Ino> {
     }
     files.retain(|it| mapped.contains(&(device, it.number())));
     files
+}
+
+/// Descriptors come first, since a program maps a file before it closes that.
+pub fn storable_by_family(ancestor: u32) -> Result<Vec<Ino>, LookFailed> {
+    let Ok((device, _)) = identity(CWD, ".") else { return Ok(Vec::new()) };
+    let mut found = BTreeSet::new();
+    for process in descendants(vec![ancestor], &mut BTreeMap::new()).into_iter().chain([ancestor]) {
+        let descriptors = unless_failed(fs::read_dir(format!("/proc/{process}/fd")))?.into_iter().flatten();
+        // The link's own mode says how it was opened.
+        let is_storable = |it: &fs::DirEntry| it.metadata().is_ok_and(|it| it.mode() & 0o600 == 0o600);
+        found
+            .extend(descriptors.flatten().filter(is_storable).filter_map(|it| identity(CWD, it.path()).ok()));
+        let is_storable = |line: &&str| {
+            line.split(' ').nth(1).is_some_and(|it| matches!(it.as_bytes(), [_, b'w', _, b's']))
+        };
+        let maps = try_read(process, "maps")?.unwrap_or_default();
+        found.extend(maps.lines().filter(is_storable).filter_map(file_of_mapping));
+    }
+    Ok(found.into_iter().filter(|it| it.0 == device).map(|it| Ino::from_number(it.1)).collect())
 }
 
 pub fn working_directories() -> Vec<Ino> {

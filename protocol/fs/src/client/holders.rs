@@ -21,6 +21,13 @@ impl Client {
         }
     }
 
+    /// Before a `close` or an `fsync` saves anything.
+    pub async fn note_caller(&self, handle: Handle) {
+        if let Ok(opened) = self.parts.files.opened(handle) {
+            self.parts.session.note_caller(&opened, self.user()).await;
+        }
+    }
+
     /// Whether a change with this [stamp](larkfs_meta::Stamps) may have come after the loss of any lock here.
     pub fn may_mislead(&self, stamp: u64) -> bool {
         self.parts.session.may_mislead(stamp)

@@ -46,7 +46,7 @@ impl Session {
     }
 
     /// Whether any lock that is lost or in doubt `is_chosen`.
-    fn has_unsure_lock(&self, is_chosen: impl Fn(&Rc<File>, &Holding) -> bool) -> bool {
+    pub(super) fn has_unsure_lock(&self, is_chosen: impl Fn(&Rc<File>, &Holding) -> bool) -> bool {
         self.has_troubled_lock(|file, it| (it.is_lost || it.is_in_doubt(self.lease())) && is_chosen(file, it))
     }
 
@@ -92,6 +92,8 @@ impl Session {
     }
 
     async fn look_into_all_writers(self) {
+        // A borrower that has closed its descriptor could store and exit before any later look.
+        self.note_all_borrowers().await;
         let (mut locks, mut users) = (Vec::new(), BTreeSet::new());
         for file in self.0.files.all() {
             locks.extend(file.locks.borrow().all().map(|(_, it)| (file.clone(), it.clone())));

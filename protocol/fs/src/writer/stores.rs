@@ -125,18 +125,27 @@ impl Writer {
 
     /// Makes whole pages of the stores in the file's first batch, and begins to save them.
     pub(super) async fn merge_first(&self, file: &Rc<File>) {
-        let first = file.buffer.borrow().batches.front().map(|it| (it.number, it.stores().cloned()));
-        let Some((number, Some(stores))) = first else { unreachable!("only stores are ever unmerged") };
+        let first = file
+            .buffer
+            .borrow()
+            .batches
+            .front()
+            .map(|it| (it.number, it.stores().cloned(), it.users.clone()));
+        let Some((number, Some(stores), authors)) = first else {
+            unreachable!("only stores are ever unmerged")
+        };
+        if let Err(error) = self.session.check_borrowers(file, &authors).await {
+            return self.session.fence(file, error);
+        }
         let pages = Vec::from_iter(stores.pages);
         self.session.host().charge(Work::Items(pages.len()));
         for _ in 0..FETCHES_MAX {
             if let Some((merged, has_collided)) = self.merge(file, &pages).await {
-                let authors = file.buffer.borrow_mut().batch(number).map(|batch| {
+                let is_kept = file.buffer.borrow_mut().batch(number).map(|batch| {
                     batch.merged = Some(merged);
                     self.start_saving(file, batch);
-                    batch.users.clone()
                 });
-                if let Some(authors) = authors.filter(|_| has_collided) {
+                if is_kept.is_some() && has_collided {
                     self.session.report_collision(file, &authors);
                 }
                 return;

@@ -186,6 +186,48 @@ fn stores_are_dropped_only_if_its_programs_may_have_the_mapping() {
     }
 }
 
+/// Another job has opened a file, and reads it once the lock is lost. `lend` comes before the loss, and `store` round a store.
+fn assert_fate_of_a_lent_handle(
+    lend: impl FnOnce(&Desk, Ino),
+    store: impl FnOnce(&Desk, Ino, Handle),
+    fate: Result<(), Error>,
+) {
+    let desk = Desk::new(12);
+    let ino = desk.file_of(OTHER_JOB);
+    let handle = desk.run(OTHER_JOB, async move |fs| fs.open(ino, Access::ReadWrite).await).unwrap();
+    lend(&desk, ino);
+    desk.lose_lock(|| ());
+    desk.ws[4].fill(ino, handle).unwrap();
+    desk.ws[4].kernel.store(ino, |bytes| bytes.copy_from_slice(b"new"));
+    store(&desk, ino, handle);
+    desk.assert_fate(ino, handle, fate);
+}
+
+/// N212. `None` stands for a `munmap` that waits for the stores, and so keeps the look from the mappings.
+#[test]
+fn its_child_cannot_store_through_a_descriptor_that_another_job_has_sent() {
+    let map = |desk: &Desk, ino| _ = desk.ws[4].kernel.storable.borrow_mut().insert(CHILD, ino);
+    assert_fate_of_a_lent_handle(|_, _| (), |desk, ino, _| map(desk, Some(ino)), LOST);
+    assert_fate_of_a_lent_handle(|_, _| (), |desk, _, _| map(desk, None), LOST);
+    let exit = |desk: &Desk, _, _| desk.ws[4].kernel.storable.borrow_mut().clear();
+    assert_fate_of_a_lent_handle(|desk, ino| map(desk, Some(ino)), exit, LOST);
+}
+
+#[test]
+fn nor_can_a_holder_that_has_unmapped_the_file_and_closes_it() {
+    for (closer, fate) in [(CHILD, LOST), (HEIR, LOST), (ENDED, Ok(())), (OTHER_JOB, Ok(()))] {
+        let close = |desk: &Desk, _, handle| desk.run(closer, async move |fs| fs.note_caller(handle).await);
+        assert_fate_of_a_lent_handle(|_, _| (), close, fate);
+    }
+}
+
+#[test]
+fn another_job_stores_beside_a_child_that_has_mapped_another_file() {
+    let map =
+        |desk: &Desk, _| _ = desk.ws[4].kernel.storable.borrow_mut().insert(CHILD, Some(desk.file_of(CHILD)));
+    assert_fate_of_a_lent_handle(map, |_, _, _| (), Ok(()));
+}
+
 #[test]
 fn only_they_are_kept_from_seeing_what_has_changed_since_and_nothing_else() {
     let desk = Desk::new(6);

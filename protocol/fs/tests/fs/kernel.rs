@@ -60,6 +60,8 @@ pub struct KeepingKernel {
     pub look_time: Cell<Duration>,
     /// What each process has mapped. With `None`, the look never ends.
     pub maps: RefCell<BTreeMap<u32, Option<Ino>>>,
+    /// The same for what it can store to.
+    pub storable: RefCell<BTreeMap<u32, Option<Ino>>>,
     pub killed: RefCell<BTreeSet<u32>>,
 }
 
@@ -81,6 +83,7 @@ impl KeepingKernel {
             looks: Cell::default(),
             look_time: Cell::default(),
             maps: RefCell::default(),
+            storable: RefCell::default(),
             killed: RefCell::default(),
         }
     }
@@ -170,6 +173,13 @@ impl Kernel for KeepingKernel {
         let mapped: Option<_> =
             processes.iter().filter_map(|it| self.maps.borrow().get(it).copied()).collect();
         mapped.map_or(pending().boxed_local(), |it| ready(it).boxed_local())
+    }
+
+    fn storable_by_family(&self, process: u32) -> LocalBoxFuture<'static, Option<Vec<Ino>>> {
+        let lineages = self.lineages.borrow();
+        let family = lineages.iter().filter(|it| it.1.processes.contains(&process));
+        let found: Option<_> = family.filter_map(|it| self.storable.borrow().get(it.0).copied()).collect();
+        found.map_or(pending().boxed_local(), |it| ready(Some(it)).boxed_local())
     }
 
     fn is_killed(&self, thread: u32) -> bool {
