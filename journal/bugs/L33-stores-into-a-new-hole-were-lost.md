@@ -35,3 +35,24 @@ The fix stays, since the old bug lost data in silence. But it has two costs that
 - With twelve programs that did nothing but punch, twelve kills of the guard gave 35 false `EIO`s, and twelve pauses of it gave 41.
 - Linux does not discard an ignored signal for a traced thread, and wakes another thread for it, as in [W17](W17-what-a-hold-does-to-programs.md). With no fault, that thread's `epoll_wait` gave `EINTR` in three runs of three, and its `write` to a full pipe was short in two of two.
   `kernel/ignored_signal_during_a_punch.py` shows the first. No cure was tried. It would take tracing all the program's threads, as a hold does.
+
+## On today's mount: an old byte among new stores
+An audit of the limits called the rest of L33 a bug, and proposed to refuse every hole while its file may be mapped. **It is narrower now, and still open.**
+
+**How it showed.** In the model, a hole's caller has cleared its first page, and is held up at another. A program sees the zeroes and stores there, and the page is written back. Each stored byte that equalled the old one was lost, although `fsync` succeeded. With random data that is one byte in 256.
+
+**Cause.** The node cannot see how far a caller that is asleep has come. It took every such page for one that had yet to be cleared, and so passed over its old bytes.
+
+**Fix** (`is_in_doubt` in `vfs/writes/holes.rs`). If that page's part of the hole has changed, and still has an old byte that is not zero, either reading could be wrong. The stores are then dropped, with `EIO`.
+
+**Cost.** A program that stores into the end of a hole while it is being made, and has that page written back in those milliseconds, gets that error even if the page had not been cleared. Nobody else is concerned.
+
+**What is left.** If every old byte has been stored again, the page equals one that has not been cleared and has a store beside the hole, which races with nobody.
+
+| Cure, not built | Why not |
+|---|---|
+| `EOPNOTSUPP` while the file may be mapped | That is any file that is open with `O_RDWR`, so disk images and databases could make no hole at all. |
+| Look at the page again once the caller has finished | Most write-backs come from a drop, and the page has then gone. |
+| Hold the write-back until the caller finishes or is seen to wait for it | It may be waiting for another page, whose fill waits for this write-back. |
+
+**Tests.** The last three of `lab/kernel/tests/kernel/holes.rs`, of which the last is expected to fail.

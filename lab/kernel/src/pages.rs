@@ -20,6 +20,7 @@ use larkfs_vfs::{Error, Fh, Keeper, Kernel, Origin, ReadInto, Result, SystemCall
 use crate::files::Opened;
 use crate::inodes::{Inode, RwLock};
 use crate::linux::Thread;
+use crate::stops::CLEARERS;
 
 pub(crate) const PAGE_BYTES: u64 = 4096;
 const READ_AHEAD_PAGES: u64 = 8;
@@ -277,6 +278,7 @@ impl Thread {
                 locked.0.clear(bytes.start.saturating_sub(start)..(bytes.end - start).min(PAGE_BYTES));
             }
         }
+        self.linux.stops.take_step(CLEARERS).await;
         while !whole.is_empty()
             && let Some((index, _locked)) = inode.pages.lock_next(&mut whole.clone()).await
         {

@@ -14,7 +14,7 @@ use crate::files::{File, truncation};
 use crate::inodes::Inode;
 use crate::linux::{Linux, Thread};
 use crate::names::{Dentry, SEARCH, Trust};
-use crate::stops::{BORROWERS, LOCK_TAKERS, NEXT_RESIZER, RAISERS, REFRESHERS, Stop, TOUCHERS};
+use crate::stops::{BORROWERS, CLEARERS, LOCK_TAKERS, NEXT_RESIZER, RAISERS, REFRESHERS, Stop, TOUCHERS};
 
 const READ: u16 = 0o4;
 const WRITE: u16 = 0o2;
@@ -45,6 +45,11 @@ impl Linux {
     /// Stops each errand that is to pass an inode's lock, before it gets in line.
     pub fn stop_touchers(&self) -> Stop {
         self.stops.add(TOUCHERS, 0)
+    }
+
+    /// Stops each program that has cleared the ends of its hole, as if it were waiting for a page between them.
+    pub fn stop_clearers(&self) -> Stop {
+        self.stops.add(CLEARERS, 0)
     }
 
     /// Stops each errand that is to raise a size, before it does.

@@ -18,6 +18,8 @@ pub(crate) const TOUCHERS: u32 = u32::MAX - 3;
 pub(crate) const RAISERS: u32 = u32::MAX - 4;
 /// And this for that of every errand that is to take an inode's lock by `fsync`.
 pub(crate) const LOCK_TAKERS: u32 = u32::MAX - 5;
+/// And this for that of every program that has cleared the ends of a hole, and has yet to remove the pages between them.
+pub(crate) const CLEARERS: u32 = u32::MAX - 9;
 
 #[derive(Default)]
 pub(crate) struct Stops {

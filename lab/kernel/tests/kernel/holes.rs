@@ -3,10 +3,10 @@
 use std::rc::Rc;
 use std::time::Duration;
 
-use larkfs_kernel::NodeState;
+use larkfs_kernel::{NodeState, Settings};
 use larkfs_vfs::{AccessMode, AllocateMode, AttrChange};
 
-use crate::cluster::{cluster, flags};
+use crate::cluster::{cluster, cluster_with, flags};
 use crate::steps::{PAGE, Scene, WHILE, at_each_step, start, start_as};
 
 const ZEROING: AllocateMode = AllocateMode { zero: true, keep_size: false };
@@ -116,4 +116,46 @@ fn a_lengthening_beside_a_dirty_last_page_clears_no_save_that_follows_it() {
         let seen = there.on(&there.open(path), async |it| it.read(100, 100).await.unwrap());
         assert_eq!(seen, [2; 100]);
     });
+}
+
+/// A program sees the start of a hole, and stores there while its caller is held up. Returns what the file then has, unless that fails.
+fn store_into_cleared_end(is_recent: bool, stored: &'static [u8]) -> Option<Vec<u8>> {
+    const START: usize = PAGE - 4;
+    let (world, [here, there, ..]) = cluster_with(Settings { is_recent, ..Settings::default() });
+    there.save("file", [7; 3 * PAGE]);
+    let open = || Rc::new(here.run(async |it| it.open("file", flags(AccessMode::ReadWrite)).await.unwrap()));
+    let (mapper, puncher, stop) = (open(), open(), here.linux.stop_clearers());
+    let punched = start(&here, async move { puncher.allocate(START as u64..2 * PAGE as u64, ZEROING).await });
+    assert!(world.run_until(WHILE, || stop.is_reached()));
+    here.on(&mapper, async move |it| {
+        assert_eq!(it.load(START as u64, 4).await.unwrap(), [0; 4]);
+        it.store(START as u64, stored).await.unwrap();
+        it.unmap().await
+    });
+    world.run_for(Duration::from_millis(100));
+    drop(stop);
+    assert!(world.run_until(WHILE, || punched.0.borrow().is_some()));
+    here.on(&mapper, async |it| it.fsync().await).ok()?;
+    Some(there.on(&there.open("file"), async |it| it.read(START as u64, 4).await.unwrap()))
+}
+
+#[test]
+fn new_bytes_can_be_stored_into_a_hole_whose_caller_is_held_up() {
+    for is_recent in [false, true] {
+        assert_eq!(store_into_cleared_end(is_recent, &[1, 2]), Some(vec![1, 2, 0, 0]));
+    }
+}
+
+#[test]
+fn an_old_byte_among_them_is_not_lost_in_silence() {
+    for is_recent in [false, true] {
+        assert!(store_into_cleared_end(is_recent, &[7]).is_none_or(|it| it == [7, 0, 0, 0]));
+        assert!(store_into_cleared_end(is_recent, &[1, 7, 2, 3]).is_none_or(|it| it == [1, 7, 2, 3]));
+    }
+}
+
+#[larkfs_bugs::open(L33, "the stores are lost")]
+#[test]
+fn nor_are_all_of_the_old_bytes() {
+    assert!(store_into_cleared_end(true, &[7; 4]).is_none_or(|it| it == [7; 4]), "the stores are lost");
 }
