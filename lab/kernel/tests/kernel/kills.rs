@@ -6,7 +6,7 @@ use std::time::Duration;
 use larkfs_kernel::{File, Settings};
 use larkfs_vfs::AccessMode;
 
-use crate::cluster::{STORES, cluster_of, flags};
+use crate::cluster::{LEASE_ENDS, STORES, cluster_of, cluster_with, flags};
 use crate::steps::{CALL_TIME_MAX, HERE, PAGE, WHILE, start};
 
 const KILLED: std::ops::Range<usize> = 100..3 * PAGE - 100;
@@ -74,4 +74,24 @@ fn a_store_to_another_page_does_not_make_it_take_effect() {
     let mut expected = [9; 4 * PAGE];
     expected[3 * PAGE] = 1;
     kill_between(async |it| it.store(3 * PAGE as u64, &[1]).await.unwrap(), async |_| {}, &expected)
+}
+
+/// The node is away at the kill, so the write must not land.
+#[larkfs_bugs::open(N1071, "the store is lost")]
+#[test]
+fn a_write_that_fails_loses_no_store_that_it_has_overwritten() {
+    let (world, [there, .., here]) = cluster_with(Settings { is_recent: true, ..Settings::default() });
+    there.save("file", [9; PAGE]);
+    let file = Rc::new(here.run(async |it| it.open("file", flags(AccessMode::ReadWrite)).await.unwrap()));
+    here.on(&file, async |it| it.store(0, &[1]).await.unwrap());
+    world.isolate(&here.computer);
+    let writer = file.clone();
+    let ended = start(&here, async move { writer.write(0, vec![7]).await });
+    world.run_for(LEASE_ENDS);
+    file.kill_writer_in_hand();
+    assert!(world.run_until(WHILE, || ended.0.borrow().is_some()), "the killed program waits");
+    world.heal();
+    let is_saved = here.on(&file, async |it| it.fsync().await).is_ok();
+    let saved = there.on(&there.open("file"), async |it| it.read(0, 1).await.unwrap());
+    assert!(!is_saved || saved != [9], "the store is lost");
 }

@@ -1,5 +1,6 @@
 //! A program is killed in a cached write whose request the node never gets.
 
+use std::cell::Cell;
 use std::rc::Rc;
 
 use larkfs_kernel::{File, Settings};
@@ -114,6 +115,19 @@ fn nor_does_a_copy() {
 #[test]
 fn and_that_copy_succeeds() {
     copy_dirty_page(|copied| assert!(copied.is_ok(), "a copy is refused"))
+}
+
+#[larkfs_bugs::open(N1070, "a part of it is saved")]
+#[test]
+fn a_write_to_a_dirty_page_and_a_clean_one_takes_effect_in_both_or_neither() {
+    let seen = Rc::new(Cell::new([0; 2]));
+    let bytes = seen.clone();
+    with_mapped_page(true, async move |it| {
+        it.store(0, &[1]).await.unwrap();
+        it.write_and_be_killed(PAGE as u64 - 1, vec![7; 2]).await;
+        bytes.set(it.read(PAGE as u64 - 1, 2).await.unwrap().try_into().unwrap())
+    });
+    assert!(matches!(seen.get(), [7, 7] | [9, 9]), "a part of it is saved");
 }
 
 #[test]
