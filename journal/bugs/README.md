@@ -522,6 +522,9 @@ The *first audit of the code* is the [hostile reading of `d214d2e`](../open-bugs
 - [N874](N874-a-kill-can-still-lose-direct-input.md): On older kernels, a killed program can still lose another's direct input. It is open.
 - [N974](N974-a-store-saves-part-of-a-killed-write.md): A store saved one page of a killed write.
 - [N963](N963-a-restart-refuses-a-page.md): A restart gave `SIGBUS` for a page that never changed.
+- [N1070, N1071](N1070-N1071-what-a-failed-write-does-to-stores.md): A failed write to a page with unsaved stores is saved in part, or undoes them. They are open.
+- [J2, L13](J2-L13-direct-input-was-lost-in-silence.md): Direct input into a mapping was lost in silence. It still is in an absence.
+- [N963](N963-a-restart-refuses-a-page.md): A restart gives `SIGBUS` for a page that never changed. It is open.
 - [N871, N872](N871-N872-the-bar-refused-needlessly.md): The bar refused calls that could have waited.
 - [N726](N726-a-copy-is-refused-after-a-stop.md): `copy_file_range` gives `EPERM` after a clean stop and start.
 - [N705](N705-an-exited-mover-kept-its-turn.md): Renames waited for programs that had exited.

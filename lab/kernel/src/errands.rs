@@ -11,7 +11,7 @@ use futures::channel::oneshot;
 use larkfs_base::{Bytes, Ino, Instant};
 use larkfs_fs::{Attr, Caller, Capability, Lineage, Name};
 use larkfs_vfs::{
-    Abilities, AttrChange, ErrandId, Fh, Finished, Kernel, KernelCopy, Lookup, OpenReply, Origin,
+    Abilities, AttrChange, ErrandId, Fh, Finished, KeptPages, Kernel, KernelCopy, Lookup, OpenReply, Origin,
     Protections, RenameMode, SystemCall, UsedPages, Vnode,
 };
 
@@ -19,7 +19,7 @@ use crate::files::File;
 use crate::inodes::Inode;
 use crate::linux::{Linux, Thread};
 use crate::names::Trust;
-use crate::pages::PAGE_BYTES;
+use crate::pages::{PAGE_BYTES, Page};
 use crate::programs::rename;
 use crate::stops::{LOCK_TAKERS, RAISERS, REFRESHERS, TOUCHERS};
 
@@ -43,6 +43,14 @@ impl ErrandCounts {
         self.begun.update(|count| count + 1);
         self.most_running.update(|most| most.max(Rc::strong_count(&self.running)));
         self.running.clone()
+    }
+}
+
+struct Pipe(Vec<(u64, Rc<Page>)>);
+
+impl KeptPages for Pipe {
+    fn read(&self) -> Finished<Vec<(u64, Bytes)>> {
+        ready(self.0.iter().map(|(at, page)| (*at, page.bytes(0..PAGE_BYTES))).collect()).boxed_local()
     }
 }
 
@@ -358,9 +366,12 @@ impl Kernel for Linux {
             .boxed_local()
     }
 
-    /// No input is direct here, so no page can change after its drop.
-    fn keep_pages(&self, _: Vnode, _: Vec<u64>) -> Finished<Option<Rc<dyn larkfs_vfs::KeptPages>>> {
-        Box::pin(async { None })
+    fn keep_pages(&self, vnode: Vnode, offsets: Vec<u64>) -> Finished<Option<Rc<dyn KeptPages>>> {
+        self.run_on_open(vnode, async move |_, inode| {
+            let take =
+                |&at: &u64| Some((at, inode.pages.get(at / PAGE_BYTES).filter(|it| it.is_filled.get())?));
+            Some(Rc::new(Pipe(offsets.iter().rev().map_while(take).collect())) as _)
+        })
     }
 
     fn submitted_writes(&self, _: Origin) -> Finished<Vec<Option<bool>>> {

@@ -218,7 +218,9 @@ impl Vfs {
         };
         let changed: Result<Attr> = changed.await;
         ScopeGuard::into_inner(unanswered);
-        let reply = self.impose(origin, vnode, vnode, changed?);
+        let changed = changed?;
+        set.size.inspect(|_| self.expect_drop_by_truncation(vnode, changed.size));
+        let reply = self.impose(origin, vnode, vnode, changed);
         set.size.inspect(|_| self.note_that_writes_will_ask(vnode));
         Ok(reply)
     }

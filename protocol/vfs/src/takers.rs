@@ -211,6 +211,7 @@ impl Vfs {
         self.errands.give_up_refreshing_below(vnode, u64::MAX);
         if let Some(pages) = self.pages.of(vnode).filter(|_| shrinks) {
             pages.note_removal();
+            pages.writing.witnesses.forget(&(attr.size..u64::MAX));
             pages.truncated_to.set(Some(attr.size).filter(|size| !size.is_multiple_of(PAGE_BYTES)));
             if pages.truncated_to.get().is_some() && (pages.has_been_read() || self.handles.has_reader(vnode))
             {

@@ -81,6 +81,7 @@ pub(crate) use self::shares::Shares;
 pub use self::shares::{Payload, SPILLING_BYTES_MAX, UNCOUNTED_BYTES_MAX, UNSPILLED_BYTES_MAX};
 use self::stores::Stores;
 use self::strays::Strays;
+pub(crate) use self::witnesses::WitnessRoom;
 use self::witnesses::Witnesses;
 use crate::errands::Queued;
 use crate::error::{Error, Result};
@@ -180,6 +181,7 @@ impl Vfs {
         self.note_locked(vnode);
         let _arriving = is_cached.then(|| {
             pages.writing.remnants.note_cached_write();
+            pages.writing.witnesses.forget(&aim);
             (pages.begin_write(aim.clone()), pages.writing.strays.begin(origin, aim.clone(), flags.append))
         });
         let mut ignoring = is_cached.then(|| Stores::ignore(&pages, aim.clone()));
@@ -420,6 +422,9 @@ impl Vfs {
                 let mut swept = pin!(self.detach(pages.sweep(bytes)));
                 while self.host.timeout(STUCK_AFTER, &mut swept).await.is_err() && !pages.may_have_stores() {}
             }
+        }
+        if !self.kernel_sizes(vnode).contains(&attr.size) {
+            self.call_clean_pages(&pages).await;
         }
         Ok(Box::pin(self.with_later_changes(&pages, notices, attr)).await)
     }

@@ -39,5 +39,6 @@ mod stress;
 mod synchronous;
 mod thousands;
 mod turns;
+mod witnesses;
 mod write_backs;
 mod writes;

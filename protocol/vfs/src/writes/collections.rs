@@ -30,12 +30,12 @@ impl Vfs {
         if bytes == WHOLE_FILE {
             pages.writing.kill.note_recall();
         }
-        let has_witnesses = pages.may_have_stores() && bytes == WHOLE_FILE;
-        let (vfs, pages, swept) = (self.shared(), pages.clone(), pages.sweep(bytes));
+        let has_witnesses = pages.may_have_stores();
+        let (vfs, pages, swept) = (self.shared(), pages.clone(), pages.sweep(bytes.clone()));
         async move {
             let collected = async {
                 swept.await;
-                if has_witnesses {
+                if has_witnesses && bytes == WHOLE_FILE {
                     pages.writing.remnants.note_recall();
                 }
                 if pages.may_have_stores() {
@@ -43,7 +43,7 @@ impl Vfs {
                 }
             };
             if has_witnesses {
-                Box::pin(vfs.with_witnesses(&pages, collected)).await
+                Box::pin(vfs.with_witnesses(&pages, bytes.clone(), collected)).await
             } else {
                 collected.await
             }

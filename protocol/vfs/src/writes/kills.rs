@@ -115,8 +115,10 @@ impl Vfs {
         {
             part.copy_from_slice(&data);
             *ignoring = None;
-            // The kernel does not have these pages.
-            scopeguard::defer!(pages.note_unseen_change(&whole));
+            // The kernel does not have these pages, and has never had them as they are now.
+            pages.writing.witnesses.note_fill(&whole);
+            scopeguard::defer!(pages.writing.copies.forget(&whole));
+            scopeguard::defer!(pages.writing.witnesses.note_fill(&whole));
             let _its_handles_report_that = self.write_back(pages.vnode(), fh, start, bytes.into()).await;
         }
     }

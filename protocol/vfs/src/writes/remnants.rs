@@ -170,6 +170,7 @@ impl Vfs {
             exposed.into_iter().partition(|it| it.writing.remnants.has_had_write.get());
         written.iter().for_each(|it| self.purge(it));
         others.retain(|it| self.may_have_cached_writer(it));
+        others.iter().for_each(|it| it.writing.witnesses.forget_present());
         for Remnants { may_lack_first_write, suspicions, .. } in others.iter().map(|it| &it.writing.remnants)
         {
             may_lack_first_write.set(true);
