@@ -3,6 +3,7 @@ The input comes from a mount whose node is paused. Each argument names one such 
 the mapping is then saved first, so that the pinned pages are clean.
 
 Exits 1 if `read` and `fsync` succeed, and the file lacks some of the input.
+That is not judged if a starved host has made the job's own node lose its lease, which is L13.
 """
 
 import os
@@ -43,7 +44,7 @@ def is_lost(cluster: Cluster, name: str) -> bool:
     assert cluster.wait(lambda: all(map(cluster.is_ok, range(3)))), "the cluster has not recovered"
     save(f"{source}.input", b"n" * SIZE)
     save(here, b"o" * 2 * SIZE)
-    job = Program()
+    job, lapses = Program(), cluster.meters(0).get("mount_recoveries_total")
     job(f"file = os.open('{here}', os.O_RDWR); pages = mmap.mmap(file, {SIZE}); len(pages[:])")
     job(f"source = os.open('{source}.input', os.O_RDONLY | os.O_DIRECT); os.fstat(source)")
     os.kill(sources_node, signal.SIGSTOP)
@@ -58,7 +59,8 @@ def is_lost(cluster: Cluster, name: str) -> bool:
     read, synced = job.end(), job("os.fsync(file)")
     arrived = contents(there, 0, SIZE).count(b"n")
     say(f"{name}: the read gives {read} and fsync {synced}, and {arrived} of {SIZE} bytes have arrived")
-    return (read, synced) == (SIZE, None) and arrived < SIZE
+    has_lapsed = cluster.meters(0).get("mount_recoveries_total") != lapses
+    return (read, synced) == (SIZE, None) and arrived < SIZE and not has_lapsed
 
 
 judge(lambda cluster: [name for name in sys.argv[1:] if is_lost(cluster, name)] != [], 3)
