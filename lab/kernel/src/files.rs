@@ -310,6 +310,12 @@ impl File {
         assert_eq!(self.write(offset, data).await, Err(Error::Interrupted));
     }
 
+    /// The same for a write within one page, from Linux 7.3 on. That goes on taking the page for filled.
+    pub async fn write_and_be_killed_in_filled_page(&self, offset: u64, data: impl Into<Bytes>) {
+        self.write_and_be_killed(offset, data).await;
+        self.opened.inode.pages.get(offset / PAGE_BYTES).inspect(|page| page.is_filled.set(true));
+    }
+
     /// Kills the thread of the cached write whose request the node has now.
     pub fn kill_writer_in_hand(&self) {
         self.kill_in_hand.notify();

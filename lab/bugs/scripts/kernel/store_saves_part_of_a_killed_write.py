@@ -1,6 +1,7 @@
 """A program has stored to its mapping of a file, and saved that. Another on its machine writes five pages of the file.
 That waits, since the two other nodes are paused, and the writer is killed while its node has the request.
 With `queued` its own node is paused instead, so that Linux takes the request back.
+With `sent` too, a pipe holds one of those pages throughout (N1023).
 Once the writer has ended, the mapper stores one byte to one of those pages, and saves.
 
 Exits 1 if the file has a part of the killed write, or if the mapping has shown bytes that the file never got.
@@ -36,6 +37,8 @@ def kill_a_write(cluster: Cluster, name: str) -> tuple[int, int] | None:
     if IS_QUEUED:
         # So that Linux asks nothing before the next write.
         writer("os.pwrite(file, b'O', 0)"), mapper("len(pages[:])")
+    if "sent" in sys.argv:
+        assert mapper("os.sendfile(os.pipe()[1], file, 13000, 1)") == 1, "nothing has been sent"
     paused = [cluster.processes[index].pid for index in ([0] if IS_QUEUED else [1, 2])]
     for node in paused:
         os.kill(node, signal.SIGSTOP)

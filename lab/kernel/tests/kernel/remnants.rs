@@ -4,7 +4,7 @@ use std::cell::Cell;
 use std::rc::Rc;
 
 use larkfs_kernel::{File, Settings};
-use larkfs_vfs::{AccessMode, Error};
+use larkfs_vfs::{AccessMode, Error, Kernel, Vnode};
 
 use crate::cluster::{Workstation, cluster_with, flags};
 use crate::steps::{CALL_TIME_MAX, HERE, PAGE, WHILE};
@@ -213,5 +213,28 @@ fn direct_input_into_a_mapping_outlasts_a_purge() {
             it.take_direct_input(0, input).await
         });
         assert!(mapped == [1; PAGE] && saved == mapped);
+    }
+}
+
+/// N1023. A page that has been stored to could be pinned, so the write takes effect there.
+#[test]
+fn its_bytes_do_not_stay_unsaved_in_a_page_that_a_pipe_holds() {
+    for (stored_at, expected) in [(PAGE as u64, 9), (0, 7)] {
+        let (world, stations) = cluster_with(Settings { is_recent: true, ..Settings::default() });
+        let (here, there) = (&stations[HERE], &stations[0]);
+        there.save("file", [9; 2 * PAGE]);
+        let (file, linux) = (open(here, "file"), here.linux.clone());
+        let _pipe = here.on(&file, async move |it| {
+            it.store(stored_at, &[1]).await.unwrap();
+            it.write(100, vec![9]).await.and(it.fsync().await).unwrap();
+            it.load(0, 1).await.unwrap();
+            let pipe = linux.keep_pages(Vnode::new(it.stat().await.unwrap().ino, 0), vec![0]).await;
+            it.write_and_be_killed_in_filled_page(KILLED_AT, vec![7]).await;
+            it.close_copy().await.map(|()| pipe).unwrap()
+        });
+        world.run_for(WHILE);
+        let mapped = here.on(&file, async |it| it.load(KILLED_AT, 1).await.unwrap());
+        let saved = there.on(&there.open("file"), async |it| it.read(KILLED_AT, 1).await.unwrap());
+        assert_eq!([mapped, saved], [[expected]; 2]);
     }
 }

@@ -75,6 +75,11 @@ impl Order {
         self.changed.wait_until(|| !matches!(*self.write.borrow(), Some((_, None)))).await
     }
 
+    /// Changes whenever a request has the inode's lock.
+    pub(super) fn completions(&self) -> u64 {
+        self.completions.get()
+    }
+
     /// No call is between its pages and its request, as when some request has the inode's lock.
     pub fn note_complete(&self, lapses: u64) {
         self.complete_at_lapse.set(Some(lapses));

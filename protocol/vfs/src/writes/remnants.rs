@@ -125,6 +125,7 @@ impl Remnants {
     /// All pages count as gone, so another machine may change the file.
     pub(super) fn note_recall(&self) {
         self.survivors.replace(self.skipped.borrow().clone());
+        self.survey.note_fill(&WHOLE_FILE);
     }
 
     pub fn note_fill(&self, bytes: &Range<u64>) {

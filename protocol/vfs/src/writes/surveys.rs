@@ -2,7 +2,7 @@
 //!
 //! A direct read can pin a page of such a mapping at any moment, and its input is lost if that page is dropped. So Linux is left to
 //! evict the pages that nobody uses. Of the rest, a **survey** drops only those that are unfilled, or that differ from the file
-//! although nobody has made them dirty.
+//! although nobody has made them dirty. If such a page may be pinned, it is saved instead.
 
 use std::cell::RefCell;
 use std::ops::Range;
@@ -15,7 +15,7 @@ use futures::{FutureExt, StreamExt, stream};
 
 use super::partings::without;
 use crate::kernel::UsedPages;
-use crate::pages::{FilePages, PAGE_BYTES, overlap};
+use crate::pages::{FilePages, PAGE_BYTES, overlap, widen};
 use crate::vfs::Vfs;
 
 const COMPARED_PAGES_MAX: usize = 256;
@@ -25,10 +25,15 @@ const DROPS_AT_ONCE_MAX: usize = 16;
 const QUIET_TIME: Duration = Duration::from_millis(5);
 const QUIET_LOOKS_MAX: usize = 4;
 const HOLD_TIME_MAX: Duration = Duration::from_secs(1);
+const SAVING_TRIES_MAX: usize = 8;
 
-/// What has become of a file's pages since its survey began, if one is under way.
 #[derive(Default)]
-pub(crate) struct Survey(RefCell<Option<Changes>>);
+pub(crate) struct Survey {
+    /// What has become of a file's pages since its survey began, if one is under way.
+    changes: RefCell<Option<Changes>>,
+    /// It covers every write-back that the file has had. No other page is both clean and pinned for input.
+    stored_to: RefCell<Range<u64>>,
+}
 
 #[derive(Default)]
 struct Changes {
@@ -40,24 +45,25 @@ struct Changes {
 
 impl Survey {
     pub(super) fn note_fill(&self, bytes: &Range<u64>) {
-        self.0.borrow_mut().iter_mut().for_each(|it| it.filled.push(bytes.clone()));
+        self.changes.borrow_mut().iter_mut().for_each(|it| it.filled.push(bytes.clone()));
     }
 
     pub(super) fn note_write_back(&self, Range { start, end }: Range<u64>) {
-        self.0
+        widen(&mut self.stored_to.borrow_mut(), &(start..end));
+        self.changes
             .borrow_mut()
             .iter_mut()
             .for_each(|it| it.written_back.push(start..end.next_multiple_of(PAGE_BYTES)));
     }
 
     fn not_filled(&self, bytes: Vec<Range<u64>>) -> Vec<Range<u64>> {
-        without(bytes, self.0.borrow().iter().flat_map(|it| it.filled.clone()).collect())
+        without(bytes, self.changes.borrow().iter().flat_map(|it| it.filled.clone()).collect())
     }
 
     fn unchanged(&self, bytes: Vec<Range<u64>>) -> Vec<Range<u64>> {
         without(
             self.not_filled(bytes),
-            self.0.borrow().iter().flat_map(|it| it.written_back.clone()).collect(),
+            self.changes.borrow().iter().flat_map(|it| it.written_back.clone()).collect(),
         )
     }
 }
@@ -70,8 +76,8 @@ impl Vfs {
     /// `None` if Linux will not show the pages. It does not wait for the collection of write-backs, which may need the inode's lock.
     pub(super) async fn survey(&self, pages: &Rc<FilePages>) -> Option<()> {
         let survey = &pages.writing.remnants.survey;
-        survey.0.replace(Some(Changes::default()));
-        scopeguard::defer!(drop(survey.0.take()));
+        survey.changes.replace(Some(Changes::default()));
+        scopeguard::defer!(drop(survey.changes.take()));
         let evicting = pages.begin_dropping();
         let UsedPages { filled, perhaps_unfilled } = self.kernel.evict_unused(pages.vnode()).await?;
         drop(evicting);
@@ -145,7 +151,7 @@ impl Vfs {
             self.receive_dirty_pages(pages).await?;
             let (mut held, mut free) = (Vec::new(), Vec::new());
             for page in survey.unchanged(differing) {
-                let may_be_pinned = pages.writing.stores.have_come();
+                let may_be_pinned = survey.stored_to.borrow().contains(&page.start);
                 match may_be_pinned && self.kernel.is_page_held(pages.vnode(), page.start).await {
                     true => held.push(page),
                     false => free.push(page),
@@ -162,6 +168,32 @@ impl Vfs {
             }
             differing = held;
         }
+        for page in differing {
+            if !self.save_held_page(pages, &page).await {
+                self.drop_pieces(pages, survey.unchanged(vec![page])).await;
+            }
+        }
         Some(())
+    }
+
+    /// A page in a pipe looks like one that is pinned, and a killed write's bytes like input. Neither does harm as stores.
+    async fn save_held_page(&self, pages: &FilePages, page: &Range<u64>) -> bool {
+        let (vnode, survey, order) = (pages.vnode(), &pages.writing.remnants.survey, &pages.writing.order);
+        let is_as_it_was =
+            || !survey.unchanged(vec![page.clone()]).is_empty() && self.client.holds_map(vnode.ino());
+        for _ in (0..SAVING_TRIES_MAX).take_while(|_| is_as_it_was()) {
+            let (calls, was_changing) = (order.completions(), pages.is_changing());
+            if let Some(bytes) = self.kernel.load_page(vnode, page.start).await
+                && let Some(fh) = pages.any_handle()
+                // Otherwise these bytes could undo a change that has come meanwhile.
+                && !was_changing
+                && order.completions() == calls
+                && is_as_it_was()
+            {
+                return self.write_back(vnode, fh, page.start, bytes).await.is_ok();
+            }
+            self.host.sleep(QUIET_TIME).await;
+        }
+        false
     }
 }
