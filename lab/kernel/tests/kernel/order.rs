@@ -205,6 +205,27 @@ fn so_it_is_through_a_mapping() {
     watch_a_cached_write(&[Look::Load], stand_still_through_a_lapse)
 }
 
+/// As LMDB's readers and its writer do with their first page. The write waits for the load's fill, with the inode's lock.
+#[test]
+fn a_load_and_a_write_of_one_page_both_outlast_a_lapse() {
+    at_each_step(|scene @ &Scene { world, here, there, path, .. }| {
+        there.save(path, [1; PAGE]);
+        let (reader, writer) = (here.open(path), scene.open(flags(AccessMode::ReadWrite)));
+        let (stop, written) = scene.stop(async move |_| writer.write(100, vec![2]).await.map(|()| writer));
+        here.linux.set_node_state(NodeState::Paused);
+        here.computer.pause();
+        world.run_for(LEASE_ENDS);
+        let loaded = start(here, async move { reader.load(0, 1).await });
+        world.run_for(MOMENT);
+        drop(stop);
+        world.run_for(MOMENT);
+        here.computer.resume();
+        here.linux.set_node_state(NodeState::Running);
+        assert_eq!(scene.finish(loaded), Ok(vec![1]));
+        scene.finish(written).unwrap();
+    });
+}
+
 /// One program writes rising numbers, in calls that the kernel splits, while programs on all machines read them.
 #[test]
 fn no_reader_sees_a_number_fall() {
