@@ -134,13 +134,6 @@ impl Vfs {
         })
     }
 
-    /// Whether they have been, with the inode's lock in unknown hands ever since.
-    pub(crate) fn may_have_dropped_write(&self, pages: &FilePages) -> bool {
-        pages.writing.order.complete_at_lapse.get() != Some(self.lapses.count())
-            && !pages.is_lock_in_hand()
-            && self.may_have_cached_writer(pages)
-    }
-
     pub(crate) fn drops_when_mapped(&self, flags: OpenFlags) -> bool {
         flags.access != AccessMode::WriteOnly && flags.is_direct(self.kernel.abilities())
     }
