@@ -199,7 +199,7 @@ fn and_beside_a_mapping_of_a_direct_handle() {
 }
 
 /// A fault passes no gate. Its fill cannot wait for the inode's lock, whose holder may be waiting for that page.
-#[larkfs_bugs::limit(N177, "old bytes after new ones")]
+#[larkfs_bugs::open(N177, "old bytes after new ones")]
 #[test]
 fn so_it_is_through_a_mapping() {
     watch_a_cached_write(&[Look::Load], stand_still_through_a_lapse)

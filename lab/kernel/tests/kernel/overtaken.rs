@@ -55,7 +55,7 @@ fn a_copy_reaches_a_cached_append_that_cannot_be_seen_and_ends_within_a_page() {
 }
 
 /// Nothing says whether a further piece follows, which a higher size would show in the wrong place.
-#[larkfs_bugs::limit(W37, "an early end")]
+#[larkfs_bugs::open(W37, "an early end")]
 #[test]
 fn so_it_does_if_that_ends_with_a_page() {
     copy_after_an_append(AccessMode::ReadWrite, PAGE - OLD_SIZE, false)

@@ -100,7 +100,7 @@ fn so_do_two_at_once() {
 }
 
 /// Neither kernel's size can rise before its own call has been answered, since a further piece may follow.
-#[larkfs_bugs::limit(N314, "a size is short")]
+#[larkfs_bugs::open(N314, "a size is short")]
 #[test]
 fn so_do_two_whose_lengths_cannot_be_seen() {
     append_with_no_descriptor(2, false)
