@@ -19,3 +19,15 @@ N812's entry has the options. Fills are held until their readers stand still, wh
 
 ## Test
 `kernel/kill_beside_pinned_pages.py same_page` is expected to fail. It emulates Linux 6.1, and so runs in `make test-long`. No test shows the second form.
+
+## A second look
+Since [N974](N974-a-store-saves-part-of-a-killed-write.md), a killed write that the node has in hand drops its pages on any kernel. Those that are dirty become [witnesses](J2-L13-direct-input-was-lost-in-silence.md), but a pinned one that has been cleaned does not. That is by reading.
+
+We looked for one rule to end N811, N874 and N751, found none, and built none of these. All three need a request that Linux takes back, and `request_wait_answer` does that for any that has not been read.
+
+| Cure | Why not |
+|---|---|
+| N874: a witness of the unfilled page | No call reads or splices such a page without having it filled. |
+| N874: fill it where it is, and do not drop it | The pin survives, but input that lands between the write-back and the fill is wiped out. It would only narrow the bug, and let its case pass. |
+| N811: purge the files whose capabilities Linux has asked for | That question is taken back too, and in a pause it is always the request that waits. |
+| N751: answer the fill from a mapping of the page itself | That copies the page onto itself, and loses a store that comes meanwhile. |
