@@ -216,6 +216,6 @@ The host disturbed the older build's runs more, so we claim only that the peak i
 | And the lender has no core but the writer's, or is still spinning on a writer that has not slept since the loan began | The keeper at the lapse, or the next node. If both are gone, the loan lasts until the writer sleeps. |
 
 **Left.**
-- A user's code runs in real time, and `top` shows that. One that writes twice a millisecond can keep most of a core.
+- A user's code runs in real time, and `top` shows that. One that wrote twice a millisecond could keep most of a core, until loans got [an allowance](bugs/J31-a-writer-took-a-core.md).
 - A writer's niceness, policy and `RLIMIT_RTTIME` are read as each loan begins. One that lowers that limit to less than a tick, amid a stream, can be killed by a tick within the rest of that loan. We reasoned this, and did not show it. The old loan had the same gap.
 - A node escorts one thread at a time.

@@ -13,7 +13,7 @@ A writer also kept real time if node and keeper died together without systemd, a
 
 **Cost.** None at the peak: a p99 of 123 to 137 ms, against 132 to 191 with the old loan. Where real time is forbidden, nothing takes the place of nice -10.
 
-**What remains of J31.** A user's code again runs at real-time priority for bounded moments. [escorts.md](../escorts.md#a-loan-by-inheritance) has the bounds, and their gaps.
+**What remains of J31.** A user's code again runs at real-time priority for bounded moments, and [within an allowance](J31-a-writer-took-a-core.md). [escorts.md](../escorts.md#a-loan-by-inheritance) has the bounds, and their gaps.
 
 **Rejected.** Taking a changed niceness as relative to -10 at the loan's end leaves the `EPERM`, and leaves `getpriority` wrong meanwhile.
 

@@ -257,6 +257,25 @@ def a_writer_that_has_stepped_back_or_would_be_killed_gets_no_escort(_, b, *__):
 
 
 @real_time_scenario
+def a_writer_that_computes_between_its_writes_gets_little_of_a_core_in_real_time(a, *_):
+    def write():
+        become_ordinary()
+        with opened(a / "f", "wb") as file:
+            write_until_escorted(file)
+            began, lent = time.monotonic(), 0
+            while time.monotonic() < began + 5:
+                used = time.thread_time()
+                os.pwrite(file.fileno(), b"1", 0)
+                while time.thread_time() < used + 0.0001:
+                    pass
+                lent += (priority() < 0) * (time.thread_time() - used)
+        # The allowance is a second, and an eighth of the time that passes.
+        assert lent < 1.1 + (time.monotonic() - began) / 8, f"it has computed for {lent:.1f} s in real time"
+
+    finish(start(write))
+
+
+@real_time_scenario
 def a_writer_keeps_no_priority_that_a_frozen_node_has_lent_it(_, b, *__):
     node = int(fault("none", 1))
 

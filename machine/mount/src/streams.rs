@@ -6,7 +6,8 @@
 //! for each write, so an escort starves nobody.
 //!
 //! A writer that goes on to compute would keep that core from everybody, the reader included. So the loans are made by a
-//! **watch** of a higher priority, which ends one under which no write has come for a moment.
+//! **watch** of a higher priority, which ends one under which no write has come for a moment. One that computes between
+//! its writes cannot be told from any other, so all loans together have an **allowance** of time.
 
 use std::sync::Arc;
 use std::sync::atomic::AtomicU32;
@@ -26,6 +27,10 @@ const STREAK_MIN: u32 = 8;
 const WATCH_INTERVAL: Duration = Duration::from_micros(500);
 /// A loan runs out by itself, in case the node freezes. A longer stream gets one after another.
 const LOAN_TIME_MAX: Duration = Duration::from_millis(20);
+/// In the long run, a machine lends one part in so many of its time.
+const TIME_PER_LENT_TIME: u32 = 8;
+/// What it can have saved up. That is enough for about 100 MB in calls of 4 KiB.
+const ALLOWANCE_MAX: Duration = Duration::from_secs(1);
 /// Finding a writer's core costs about as much as a write, and may be futile.
 const WRITES_PER_LOOK: u32 = 8;
 
@@ -104,17 +109,25 @@ impl Stream {
 impl Watched {
     fn watch(&self) {
         if outrank_loans() {
+            let mut earned_at = Instant::now();
             loop {
+                thread::sleep(
+                    (earned_at - Instant::now()).saturating_sub(ALLOWANCE_MAX * TIME_PER_LENT_TIME),
+                );
                 match self.writer.swap(0, SeqCst) {
                     0 => thread::park(),
-                    writer => self.escort(writer),
+                    writer => {
+                        earned_at = earned_at.max(Instant::now()) + self.escort(writer) * TIME_PER_LENT_TIME
+                    }
                 }
             }
         }
     }
 
+    /// Returns for how long it has lent.
+    ///
     /// During the loan this takes no lock and allocates nothing, since the borrower could keep a lock's holder from its core.
-    fn escort(&self, writer: u32) {
+    fn escort(&self, writer: u32) -> Duration {
         let began = Instant::now();
         let loan = may_borrow(writer).then(|| self.note.begin_loan(writer, LOAN_TIME_MAX)).flatten();
         self.borrower.store(loan.as_ref().map_or(0, |_| writer), SeqCst);
@@ -125,6 +138,7 @@ impl Watched {
             thread::sleep(WATCH_INTERVAL);
         }
         self.borrower.store(0, SeqCst);
+        loan.map_or(Duration::ZERO, |_| began.elapsed().min(LOAN_TIME_MAX))
     }
 }
 
