@@ -161,7 +161,7 @@ Its code has been deleted. These entries still say much about Linux.
 - [shared-logs.md](shared-logs.md): Reads of a shared log ended within a record. We guessed at one cause, and there were three.
 - [needless-fences.md](needless-fences.md): Two files gave `EIO` although nothing was lost. Both causes were found by reading, and then forced in the simulator.
 - [late-answers.md](late-answers.md): A late answer moved a directory back, and the pauses that we suspected were a false trail.
-- [syncfs.md](syncfs.md): Why `sync` and `syncfs` save nothing on a FUSE mount.
+- [syncfs.md](syncfs.md): How a FUSE mount can hear of `sync` and `syncfs`.
 - [names-and-marks.md](names-and-marks.md): Moves that wait for each other, listings that outlive their node, and a mark only while a file has pages.
 - [move-turns.md](move-turns.md): Machines take turns at moving directories, so that no two kernels wait for each other.
 - [limits-of-mappings.md](limits-of-mappings.md): Each supposed limit of mappings and lapses, checked in Linux's source. Five had cures, among them copies of pages.

@@ -1,4 +1,5 @@
-# `syncfs` saves nothing (W49)
+# Hearing of `sync` and `syncfs` (W49)
+Today's design is [a dirty inode](#a-dirty-inode). The earlier sections are what was tried before it.
 
 ## The problem
 `sync` and `syncfs` succeed, while writes to files that are still open stay in the node's memory for up to two seconds more. Linux does not tell an ordinary FUSE mount of either call.
@@ -46,5 +47,53 @@ The probe is `scripts/probe-locked-page.py`, in the commit "Try saving each writ
 It has not been built into a mount. It needs a hidden file, and a thread that sleeps in the kernel whenever a write is unsaved. By reasoning, that would stop the mount's flusher during each save,
 would stand in the way of `umount` and of suspending the machine, and on older kernels would make every `sync` wait for a frozen node.
 
+## A dirty inode
+The first section dismisses this, since FUSE dirties an inode only in a race. But a server can force that race, for it decides when each request is answered.
+
+`generic_file_direct_write` drops the pages that it has written, and then raises the size and dirties the inode if the write ends beyond the file. So the node has a direct write lengthen a hidden file, and holds that drop at a page whose fill it does not answer. Meanwhile a short fill of the last page lowers the size, which takes no page's lock. When the write goes on, it dirties the inode.
+The flusher later sends a `SETATTR` and waits for it, and `syncfs` waits for the flusher. Arming took 0.6 to 3.7 ms in a probe, on all three kernels.
+
+| | A dirty block on `fuseblk` | A locked page | **A dirty inode** |
+|---|---|---|---|
+| The mount's type and device | Change | Stay | Stay |
+| A mount that is taken over | Is not cured | Is cured | Is cured |
+| While it is armed | Nothing waits | A thread sleeps in the kernel, and stops a suspend | Nothing waits |
+| Who can let a `sync` go | Whoever has the second connection | Whoever has that thread | Node or keeper, by an answer |
+| `umount -l` of a frozen node | Waits | Returns | Returns |
+
+**No call slips by.** The node arms the wire again before it answers, and a later `sync` queues behind the flusher. An open for writing waits until the wire is armed. A node with no such file lets the wire go clean, so that an idle mount holds up nothing.
+
+**Errors.** The flusher throws the inode's error away, but a page's reaches `syncfs`. So the hidden file has a dirty page too, whose `WRITE` comes first and gets the save's outcome. If node and keeper both die, Linux fails that page by itself.
+
+**The holder is a process of its own.** `fuse_evict_inode` warns in the kernel's log if an inode is still dirty, so whoever has the file must write it as it exits, and that waits for an answer. An errand has a descriptor of the connection, and would wait for itself if node and keeper had both died.
+
+**From 6.18, `sync` only wakes the flusher.** Those kernels send `SYNCFS` to a `fuseblk` mount, so the node has an empty one that is attached nowhere. It asks Linux to end that connection if a request waits for 45 s, so no frozen node holds `sync` for good. Its loop device is cleared when the process ends, however that happens. The idle device stays, as after `losetup`, and the next node takes it.
+
+### What went wrong on the way
+| Guess | What happened |
+|---|---|
+| One locked page will do. | On 7.3 the write drops its pages once *before* it raises the size, and the probe hung. The node now holds it at a second page, and locks the first behind its back. |
+| One file will do. | A node used a whole core from its thirtieth second. By our reading, an inode that is dirtied while it is being written keeps its age, so the periodic flush took it again at once. Two files now take turns. |
+| The flusher comes only for `sync`, and for old inodes. | By the source, it also loops for as long as the machine has too many dirty pages. So after 16 trips in a row each is answered 10 ms later than the last, up to 0.5 s, unless real pages are being written. |
+| The keeper can always wait for the node. | Its own sweep calls `syncfs` when it meets dirty pages. It then fails the page at once, which gives programs' `syncfs` a needless `EIO`. |
+| A holder that has been killed shows by its closed socket. | Its exit waits for the flusher's answer first, which waited for that holder. Any failed arming now gets a new holder, and a killed one costs `sync` and opens for writing 5 s. |
+| A trip can call the client's `sync`. | That ends each save and clears its mark, which a periodic flush must not do. A trip only commits. |
+
+### Cost
+Debug builds, four nodes on three cores of a busy host.
+
+| | |
+|---|---|
+| `syncfs` after a write of 9 KB | 15 to 51 ms, where `fsync` took 10 to 15 |
+| 30 of those with no pause | 8.1 s, by the rule for trips in a row |
+| A node's processor time in 10 s, with a file open for writing, and without | 0.04 to 0.08 s, and 0.05 to 0.06 |
+| Storing 400 MiB to a mapping, and `msync` | 7.7, 6.6 and 5.6 s beside other tests. The older program's release build took 4.3 to 4.7 s, so this says only that nothing collapses. |
+| The first open for writing after a minute without any | One arming |
+| Each node | One process, and from 6.18 a thread and a loop device |
+
 ## What is left
-W49, on every kernel without `FUSE_HAS_SYNCFS`. On one that has it, `sync` waits while node and keeper are both frozen.
+- The wire rests on a path that Linux could drop. The node checks each arming, and warns if it fails. Kernels after 7.3 send `SYNCFS`, and get no wire.
+- A node that runs with `--risk-wrong-answers`, and may not open files by handle, has none.
+- A `syncfs` that has given `EIO` succeeds when it is repeated, as on a local disk, though the node may still be away.
+- In the first milliseconds after a mount of 40c8c4e3 is taken over, its open files have no wire yet. After going back to that release, `syncfs` fails once.
+- `sync` itself has run only on 6.1 and 6.12. On 7.3 we call `syncfs` on the hidden mount, which takes the same path, since `sync` would wait for other tests' nodes.

@@ -1,10 +1,14 @@
 # W49: `sync` and `syncfs` succeed and save nothing
 
-**Found by** a review of the mounts. It is open on Linux 7.3 and earlier.
+**Found by** a review of the mounts. It was taken for a limit, until an audit of the limits showed that it had been a choice.
 
-**How it shows.** A program writes, calls `syncfs`, and its node is killed. The writes are gone (`writes/syncfs_then_a_crash.py`, which is expected to fail).
+**How it shows.** A program writes, calls `syncfs`, and its node is killed. The writes are gone (`writes/syncfs_then_a_crash.py`).
 
 **Cause.** Linux sends `SYNCFS` to a mount of type `fuse` only if `FUSE_HAS_SYNCFS` has been agreed, which came after 7.3. [syncfs.md](../syncfs.md) has the other ways in that were tried.
+
+**Fix.** The node keeps a hidden inode dirty, and saves before it lets the flusher write that. From 6.18 a hidden `fuseblk` mount hears of `sync`. [syncfs.md](../syncfs.md#a-dirty-inode) has the design, the wrong guesses and the cost.
+
+**Tests.** The seven ways of `writes/syncfs_then_a_crash.py`, an eighth with `sync` for guests, and the scenario `syncfs_saves_what_has_been_written`. Without the fix, the call gives 0 and the file has none of the new bytes.
 
 **Fix, for later kernels.** The default mount now asks for that feature, and saves all its writes and stores for the request, as the new one does.
 `a_sync_saves_the_writes_and_stores_to_every_open_file` tests the client's part. No kernel at hand sends the request, so the mount's part has not run.
