@@ -8,4 +8,8 @@ After an absence `copy_file_range` gives `EPERM`, and a load past the old end `S
 The evidence: `keeper.md`, `kernel-caches.md`, `sigbus.md`: What is left.
 
 ## State
-Open. No fix has been tried since, and `make test` has no test that is marked for it.
+Open. It was taken for a limit for a while. `kernel/load_from_bytes_gained_while_away.py` now shows the `SIGBUS` every time.
+
+Two cures were weighed, and neither was built.
+- **Holding the mappers until the node is back** has all the troubles of [K10](K10-a-slow-machine-keeps-old-pages.md), and would stop a whole render for an absence in which it may never touch the mount.
+- **The keeper could raise each open file's size** by a store notice, which asks nobody. A load beyond the old end would then wait for a fill, and no copy would be cut to nothing. So the argument that the size cannot be raised is false. But appends are aimed by that size, a last page is written back up to it, and lowering it again drops pages, so `vfs` would have to doubt all three after each lapse.

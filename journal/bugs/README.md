@@ -468,6 +468,7 @@ The *first audit of the code* is the [hostile reading of `d214d2e`](../open-bugs
 - [N264](N264-a-dropped-node-exits.md): A node exits when its disk comes back.
 - [N710, N711, N715](N710-N711-N715-one-bad-sector.md): One bad sector quarantined a store, or ended its node.
 - [N713](N713-a-quota-ended-the-node.md): A disk quota ended the node.
+- [J31](J31-a-writer-took-a-core.md): A writer could take most of a core in real time.
 - [W49](W49-syncfs-saves-nothing.md): `sync` and `syncfs` succeed and save nothing.
 - [W50](W50-a-stopped-mount-seemed-empty.md): A stopped node's mount point seemed empty.
 - [W53](W53-a-mapping-beside-a-write.md): A mapping fell short of a size that had been shown.

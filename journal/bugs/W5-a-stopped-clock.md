@@ -51,3 +51,16 @@ It holds, and no code was changed. The two runs differ only in what other machin
 On the node's side, the round trip for each call that the second reviewer describes is no longer open once the kernel answers `read` and `stat` from its own caches.
 So the case stays exactly this wide: every clock of the machine stops for longer than a lease, another machine changes a file that it has cached, and it reads that before its next renewal is answered or its lease runs out by its own clock.
 Nothing is lost, since a manager refuses whatever is committed under an ended lease. A stopped process and a sleeping machine are not affected, because `CLOCK_BOOTTIME` goes on for both.
+
+## It is a bug again
+An audit of the limits found the proof sound only for mappings, so W5 is back among the known issues. No cure has been built.
+
+Any cure for `read` and `stat` must keep the kernel from answering them by itself, since a program may run before the node does. We measured that half, by the mode for machines that can sleep. These are medians of 3,000 calls in two runs, with a release build on a busy host.
+
+| | With timeouts | Without |
+|---|---|---|
+| `stat` of a file three directories down | 3.7, 3.8 µs | 229, 227 µs |
+| A warm `read` of 4 KiB | 1.3, 1.3 µs | 25, 14 µs |
+
+Every virtual machine would pay that, and on top of it a look at the host's clock, or a round trip, for each request. The virtual machine at hand has neither `ptp_kvm`, `vmclock` nor a hardware clock, so only the round trip was open to it.
+A thread that watches such a clock would cost nothing, and shorten the 0.4 s to its own interval, but not end it. It could not be tried here. It should set the deadline to the present and void the lease, which also ends the lulls.

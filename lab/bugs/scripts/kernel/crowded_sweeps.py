@@ -74,6 +74,16 @@ def many_forks(cluster, a, b, c):
     return look_after_a_save(cluster, a, b, crowd)
 
 
+def one_descriptor(cluster, a, b, c):
+    """One program makes all the mappings through one descriptor, so the node counts one."""
+    kept = []
+
+    def crowd(*_):
+        file, flags = os.open(a, os.O_RDONLY), mmap.MAP_SHARED | mmap.MAP_POPULATE
+        kept.extend(mmap.mmap(file, SIZE, flags, mmap.PROT_READ) for _ in range(2 * MAPPINGS))
+    return look_after_a_save(cluster, a, b, crowd)
+
+
 def ahead_of_programs(cluster, a, b, c):
     """Niceness counts for nothing against another control group. A load to show that would starve other tests."""
     def policy():
@@ -87,4 +97,4 @@ def ahead_of_programs(cluster, a, b, c):
     return not all(seen), f"real-time before a lapse, ordinary after its sweep, real-time again afterwards: {seen}"
 
 
-main([many_handles, many_forks, ahead_of_programs])
+main([many_handles, many_forks, one_descriptor, ahead_of_programs])

@@ -1,5 +1,6 @@
-"""A program changes a file that it keeps open, and calls `syncfs`. Exits 1 if that succeeds, and a crash then loses a change.
-The other nodes are paused until the call has returned or is waiting, so that nothing is saved by chance.
+"""A program changes a file that it keeps open, and calls `syncfs`. Exits 1 if that succeeds, and a crash
+then loses a change. The other nodes are paused until the call has returned or is waiting, so that nothing is
+saved by chance.
 
 write, store  How the file is changed.
 restarted     The node has taken its mount over from an earlier one.
