@@ -18,17 +18,18 @@ fn kill_between(
     after: impl AsyncFn(&File) + Copy + 'static,
     expected: &[u8],
 ) {
+    let size = expected.len();
     for is_recent in [false, true] {
         let settings = Settings { is_recent, ..Settings::default() };
         let (world, stations) = cluster_of(STORES + 1, settings, larkfs_world::Computer::host);
         let (here, there, silent) = (&stations[HERE], &stations[0], &stations[STORES]);
-        there.save("file", [9; 4 * PAGE]);
+        there.save("file", vec![9; size]);
         let open =
             || Rc::new(here.run(async |it| it.open("file", flags(AccessMode::ReadWrite)).await.unwrap()));
         let (mapper, writer, reader) = (open(), open(), silent.open("file"));
         silent.on(&reader, async |it| it.load(0, 1).await.unwrap());
         here.on(&mapper, async move |it| {
-            it.load(0, 4 * PAGE).await.unwrap();
+            it.load(0, size).await.unwrap();
             before(it).await
         });
         silent.computer.pause();
@@ -45,7 +46,7 @@ fn kill_between(
         let saved = there.on(&there.open("file"), async |it| it.read(0, 4 * PAGE).await.unwrap());
         let killed_bytes = saved.iter().filter(|&&it| it == 7).count();
         assert!(saved == expected, "the file has {killed_bytes} of the killed bytes");
-        assert!(here.on(&mapper, async |it| it.load(0, 4 * PAGE).await.unwrap()) == expected);
+        assert!(here.on(&mapper, async move |it| it.load(0, size).await.unwrap()) == expected);
     }
 }
 
@@ -67,6 +68,14 @@ fn it_takes_effect_whole_if_it_has_overwritten_a_store() {
         async |_| {},
         &expected,
     )
+}
+
+/// N1130.
+#[test]
+fn it_does_so_up_to_the_end_of_a_file_that_it_would_lengthen() {
+    let mut expected = [9; 2 * PAGE];
+    expected[KILLED.start..].fill(7);
+    kill_between(async |it| it.store(PAGE as u64, &[1]).await.unwrap(), async |_| {}, &expected)
 }
 
 #[test]

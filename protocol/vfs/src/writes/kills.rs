@@ -1,7 +1,8 @@
 //! Ending a cached write whose caller is killed while the node has its request.
 //!
 //! Its bytes are in the pages, so it is refused as any other is: those pages go first, and only then is it answered. But it may have
-//! overwritten stores there, which nothing can bring back. So if one of the pages was dirty, the whole write is taken as stores.
+//! overwritten stores there, which nothing can bring back. So if one of the pages was dirty, the write is taken as stores,
+//! as far as the file goes.
 
 use std::cell::{Cell, RefCell};
 use std::ops::Range;
@@ -10,6 +11,7 @@ use std::rc::Rc;
 use futures::FutureExt;
 use futures::future::{AbortHandle, AbortRegistration, Abortable};
 use larkfs_base::Bytes;
+use scopeguard::ScopeGuard;
 
 use crate::error::{Error, Result};
 use crate::ids::{Fh, Vnode};
@@ -98,6 +100,12 @@ impl Vfs {
     ) {
         let (kill, aim) = (&pages.writing.kill, offset..offset + data.len() as u64);
         let (_no_fill_begins, is_as_written) = (pages.sweep(0..0), !pages.may_have_refilled(&aim));
+        // This sweep passes over any store under the write. So that is reported, unless the write takes its place.
+        let untaken = scopeguard::guard(kill.has_met_stores.get(), |had_met_stores| {
+            if kill.has_met_stores.get() && !had_met_stores {
+                self.client.lose_stores(pages.vnode().ino())
+            }
+        });
         self.forget_pages(pages, aim.clone(), false).await;
         // No other machine has saved anything since the write came, so this lands on no later save.
         let may_land = || {
@@ -110,10 +118,11 @@ impl Vfs {
             && may_land()
             && let Ok(saved) = self.client.read_pages(fh.handle(), start, (whole.end - start) as usize).await
             && let mut bytes = saved.pieces().concat()
-            && let Some(part) = bytes.get_mut(skipped..skipped + data.len())
+            && let Some(part) = bytes.get_mut(skipped..)
             && may_land()
         {
-            part.copy_from_slice(&data);
+            part.iter_mut().zip(&data).for_each(|(byte, written)| *byte = *written);
+            ScopeGuard::into_inner(untaken);
             *ignoring = None;
             // The kernel does not have these pages, and has never had them as they are now.
             pages.writing.witnesses.note_fill(&whole);
