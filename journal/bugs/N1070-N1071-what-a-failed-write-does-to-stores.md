@@ -1,6 +1,6 @@
 # N1070, N1071: what a failed write does to a page with stores
 
-Both were found by reading, during the fix to [N974](N974-a-store-saves-part-of-a-killed-write.md), and shown in the model of Linux. 40c8c4e3 has them too, by reading. **They are open.**
+Both were found by reading, during the fix to [N974](N974-a-store-saves-part-of-a-killed-write.md), and shown in the model of Linux. An independent test then showed N1071 on real nodes, and on 40c8c4e3: by a kill in an absence (N1131), and by a quota (N1132). **They are open.**
 
 A cached write is copied over whatever its pages hold. If one is dirty, it must be written back, with or without those bytes.
 

@@ -524,6 +524,7 @@ The *first audit of the code* is the [hostile reading of `d214d2e`](../open-bugs
 - [N974](N974-a-store-saves-part-of-a-killed-write.md): A store saved one page of a killed write.
 - [N963](N963-a-restart-refuses-a-page.md): A restart gave `SIGBUS` for a page that never changed.
 - [N1023](N1023-a-killed-write-stayed-in-a-sent-page.md): A killed write stayed for good in a page that a pipe held.
+- [N1130](N1130-a-killed-growing-write-undid-a-store.md): A killed write that would have lengthened its file undid a store.
 - [N1070, N1071](N1070-N1071-what-a-failed-write-does-to-stores.md): A failed write to a page with unsaved stores is saved in part, or undoes them. They are open.
 - [N177, W52, W37, N314](N177-W52-W37-N314-cached-writes-and-the-lock.md): A cached write can be seen and then not, or out of its place. They are open, and one cure gave `SIGBUS` in plain use.
 - [J2, L13](J2-L13-direct-input-was-lost-in-silence.md): Direct input into a mapping was lost in silence. It still is in an absence.
