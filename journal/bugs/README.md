@@ -254,7 +254,7 @@ The *first audit of the code* is the [hostile reading of `d214d2e`](../open-bugs
 - [N431](N431-a-retirement-outlasted-its-vnode.md): After a crash, stores were dropped and `msync` succeeded.
 - [N600](N600-a-failed-descriptor-dropped-others-stores.md): One failed descriptor had other jobs' stores dropped.
 - [N605](N605-a-crash-amid-a-truncation-undid-a-store.md): A crash amid a truncation undid another machine's store.
-- [N629](N629-an-open-waits-beside-a-storer.md): An `open` waits for as long as another machine goes through a mapping.
+- [N629](N629-an-open-waits-beside-a-storer.md): An `open` waited for as long as another machine went through a mapping.
 - [N675, N680, N681](N675-N680-N681-late-write-backs.md): Write-backs came after the node had stopped waiting for them.
 - [N676](N676-a-write-back-undid-a-hole.md): A write-back brought a hole's old bytes back.
 - [N391](N391-a-new-keeper-refuses-held-copies.md): A new keeper refuses the copies that the old one held.

@@ -307,11 +307,12 @@ impl Kernel for Linux {
         if self.emptied_for.get() == Some(self.deaths.get()) { ready(()).boxed_local() } else { synced }
     }
 
-    fn write_pages(&self, vnode: Vnode, waits: bool) -> Finished<bool> {
+    fn write_pages(&self, vnode: Vnode, bytes: Range<u64>, waits: bool) -> Finished<bool> {
         self.run_on_open(vnode, async move |thread, inode| {
-            let written = thread.begin_write_back(inode, 0..u64::MAX).await;
+            let written = thread.begin_write_back(inode, bytes.clone()).await;
             if waits {
                 written.await;
+                inode.pages.follow_write_backs(bytes).await;
             }
             true
         })

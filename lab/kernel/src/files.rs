@@ -293,6 +293,12 @@ impl File {
         self.opened.linux.tell(move |vfs| vfs.lose_write_back(vnode))
     }
 
+    /// `sync_file_range`, which does not wait.
+    pub async fn begin_write_back(&self, bytes: Range<u64>) {
+        let (thread, inode, _) = self.begin();
+        drop(thread.begin_write_back(inode, bytes).await)
+    }
+
     /// `munmap`. A later load or store maps the file again.
     pub async fn unmap(&self) {
         let (thread, inode, _) = self.begin();

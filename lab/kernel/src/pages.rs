@@ -151,6 +151,22 @@ impl PageCache {
         self.copies.borrow().iter().any(|it| indices(bytes).contains(it))
     }
 
+    /// Waits for each page that is being written when this gets to it, however late that has begun.
+    pub async fn follow_write_backs(&self, bytes: Range<u64>) {
+        let next = |rest| {
+            let pages = self.pages.borrow();
+            pages
+                .range(rest)
+                .find(|it| it.1.is_being_written.get())
+                .map(|(&index, page)| (index, page.clone()))
+        };
+        let mut rest = indices(&bytes);
+        while let Some((index, page)) = next(rest.clone()) {
+            page.written().await;
+            rest.start = index + 1;
+        }
+    }
+
     pub async fn copies_answered(&self, indices: Range<u64>) {
         self.copy_answered.wait_until(|| !self.copies.borrow().iter().any(|it| indices.contains(it))).await
     }

@@ -10,7 +10,8 @@ import time
 from common import judge, run, say
 from kernel_cases import PAGE, Map, in_child, libc
 
-PAGES, SYNC_FILE_RANGE_WRITE = 16_384, 2
+PAGES, UNSAVED_PAGES_MAX = 16_384, 256
+WAIT_BEFORE, WRITE = 1, 2
 SLOW_LINKS = "tbf", "rate", "200mbit", "burst", "128kb", "latency", "50ms"
 
 
@@ -24,7 +25,8 @@ def case(cluster):
         mapping.load(0, PAGES * PAGE), os.close(fd)
         for page in range(PAGES):
             mapping.store(page * PAGE, b"1")
-            libc.sync_file_range(reader, ctypes.c_long(page * PAGE), ctypes.c_long(PAGE), SYNC_FILE_RANGE_WRITE)
+            for index, how in (page, WRITE), (max(0, page - UNSAVED_PAGES_MAX), WAIT_BEFORE):
+                libc.sync_file_range(reader, ctypes.c_long(index * PAGE), ctypes.c_long(PAGE), how)
             reached[0] = page + 1
             time.sleep(0.0001)
 
@@ -37,7 +39,7 @@ def case(cluster):
         return 2
     first = last = 0
     # The wait ends early if it once finds no page ahead that is being written back.
-    while last < PAGES * 3 // 4:
+    while last < PAGES // 2:
         first, began = reached[0], time.monotonic()
         os.close(os.open(there, os.O_RDONLY))
         last = reached[0]

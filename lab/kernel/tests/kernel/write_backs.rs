@@ -5,10 +5,10 @@ use std::rc::Rc;
 use std::time::Duration;
 
 use larkfs_fs::LockFamily::Flock;
-use larkfs_kernel::{File, NodeState, Stop};
+use larkfs_kernel::{File, NodeState, Settings, Stop};
 use larkfs_vfs::{AccessMode, AllocateMode};
 
-use crate::cluster::{LEASE_ENDS, Workstation, flags};
+use crate::cluster::{LEASE_ENDS, Workstation, cluster_with, flags};
 use crate::steps::{PAGE, Running, Scene, at_each_step, kill_node, start, start_as, start_node};
 
 const SIZE: usize = 2 * PAGE;
@@ -315,4 +315,33 @@ fn the_old_bytes_can_be_stored_into_a_hole_at_once() {
             assert!(saved(scene) == [7; SIZE], "stores are lost");
         });
     }
+}
+
+/// N629. The program has closed its descriptor, and its pages are written back behind it.
+#[test]
+fn an_open_does_not_follow_another_machines_program_through_a_mapping() {
+    const PAGES: usize = 4096;
+    let (world, [here, there, ..]) = cluster_with(Settings { is_recent: true, ..Settings::default() });
+    there.save("file", vec![0; PAGES * PAGE]);
+    let file = Rc::new(here.run(async |it| it.open("file", flags(AccessMode::ReadWrite)).await.unwrap()));
+    here.on(&file, async |it| {
+        it.load(0, PAGES * PAGE).await.map(|_| it.close_copy()).unwrap().await.unwrap()
+    });
+    let (reached, host) = (Rc::new(Cell::new(0)), here.computer.host());
+    let progress = reached.clone();
+    start(&here, async move {
+        for at in (0..PAGES).map(|page| (page * PAGE) as u64) {
+            file.store(at, &[1]).await.unwrap();
+            file.begin_write_back(at..at + 1).await;
+            progress.update(|count| count + 1);
+            host.sleep(Duration::from_micros(500)).await;
+        }
+    });
+    assert!(world.run_until(LEASE_ENDS, || reached.get() >= 100));
+    let (first, reader) = (reached.get(), there.open("file"));
+    assert!(reached.get() < PAGES / 2, "the open has waited until page {}", reached.get());
+    assert_eq!(
+        there.on(&reader, async move |it| it.read(((first - 1) * PAGE) as u64, 1).await.unwrap()),
+        [1]
+    );
 }

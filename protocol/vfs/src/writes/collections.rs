@@ -5,20 +5,24 @@
 //! shows that, so the node asks the kernel whether any copy is left. It cannot simply wait for the lock, whose holder may be
 //! a write that is waiting for a page, and so for this very collection.
 
+use std::iter::once;
 use std::ops::Range;
 use std::pin::pin;
 use std::rc::Rc;
 
-use futures::future::select;
+use futures::future::{join_all, select};
 use futures::stream::FuturesUnordered;
 use futures::{FutureExt, StreamExt};
 
 use super::stores::Stores;
-use crate::pages::{FilePages, STUCK_AFTER, WHOLE_FILE};
+use crate::pages::{FilePages, PAGE_BYTES, STUCK_AFTER, WHOLE_FILE};
 use crate::vfs::Vfs;
 
 /// A page's write-back can wait in the kernel behind one earlier one. What comes later than that was stored later.
 const ROUNDS_MAX: usize = 4;
+const NEAREST_PIECE_BYTES: u64 = 1 << 20;
+/// Each has a thread. The last begins further ahead than a program has dirty pages.
+const PIECES_MAX: u32 = 14;
 
 impl Vfs {
     /// Like [`FilePages::sweep`], but it ends only once the client has the stores to those pages.
@@ -56,13 +60,33 @@ impl Vfs {
             let is_written = async || {
                 let is_in_vain = || pages.writing.remnants.may_be_locked() && pages.is_filling(&WHOLE_FILE);
                 let in_vain = pin!(self.look_until(is_in_vain).map(|()| false));
-                select(self.kernel.write_pages(pages.vnode(), true), in_vain).await.factor_first().0
+                let pieces = self.pieces_to_write(&pages).into_iter();
+                let written =
+                    join_all(pieces.map(|bytes| self.kernel.write_pages(pages.vnode(), bytes, true)));
+                select(written.map(|all| !all.contains(&false)), in_vain).await.factor_first().0
             };
             if !self.kernel.abilities().opens_by_handle || !is_written().await {
                 self.detach(pages.sweep(WHOLE_FILE)).await;
+            } else if !self.kernel.abilities().copies_write_backs {
+                // All have been answered, though perhaps by the keeper.
+                self.kernel.catch_up().await;
+                return pages.writing.stores.taken().await;
             }
             self.collect_write_backs(&pages).await;
         }
+    }
+
+    /// Linux waits for write-backs in the order of their pages, and for later ones too. So it would follow a program that is going
+    /// through the file, and each step would take a save. It follows only to the end of a piece, and those near the program are short.
+    fn pieces_to_write(&self, pages: &FilePages) -> Vec<Range<u64>> {
+        let size = *self.kernel_sizes(pages.vnode()).end();
+        let latest = pages.writing.stores.unanswered().pop();
+        let front =
+            latest.filter(|_| pages.writing.stores.linger()).map(|it| it.end.next_multiple_of(PAGE_BYTES));
+        let distances = once(0).chain((0..PIECES_MAX).map(|index| NEAREST_PIECE_BYTES << index));
+        let cuts = distances.filter_map(|it| front?.checked_add(it)).take_while(|&it| it < size);
+        let bounds = Vec::from_iter(once(0).chain(cuts).chain([u64::MAX]));
+        bounds.windows(2).map(|it| it[0]..it[1]).collect()
     }
 
     pub(super) async fn collect_write_backs(&self, pages: &FilePages) {

@@ -15,7 +15,7 @@ use futures::{FutureExt, StreamExt, stream};
 
 use super::partings::without;
 use crate::kernel::UsedPages;
-use crate::pages::{FilePages, PAGE_BYTES, overlap, widen};
+use crate::pages::{FilePages, PAGE_BYTES, WHOLE_FILE, overlap, widen};
 use crate::vfs::Vfs;
 
 const COMPARED_PAGES_MAX: usize = 256;
@@ -121,7 +121,7 @@ impl Vfs {
     }
 
     async fn receive_dirty_pages(&self, pages: &FilePages) -> Option<()> {
-        self.kernel.write_pages(pages.vnode(), true).await.then_some(())?;
+        self.kernel.write_pages(pages.vnode(), WHOLE_FILE, true).await.then_some(())?;
         self.kernel.catch_up().await;
         Some(())
     }

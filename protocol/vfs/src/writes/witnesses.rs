@@ -308,7 +308,7 @@ impl Vfs {
     }
 
     async fn bring_dirty_pages(&self, pages: &FilePages) {
-        self.kernel.write_pages(pages.vnode(), false).await;
+        self.kernel.write_pages(pages.vnode(), WHOLE_FILE, false).await;
         self.kernel.catch_up().await;
     }
 
