@@ -69,11 +69,6 @@ impl Keeper for Linux {
         Duration::ZERO
     }
 
-    fn is_swept(&self) -> bool {
-        self.lapse_if_due();
-        self.keeper.deadline.get().is_none()
-    }
-
     fn count_descendants(&self, _: Vec<Vec<u32>>) -> DiskJob<Vec<u32>> {
         Box::new(|| None)
     }

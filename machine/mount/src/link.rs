@@ -217,10 +217,6 @@ impl Keeper for Link {
         cores.sweep_time(Cached { bytes: cached.bytes.min(self.memory_bytes), ..cached })
     }
 
-    fn is_swept(&self) -> bool {
-        self.connection.shared.is_swept()
-    }
-
     fn count_descendants(&self, lists: Vec<Vec<u32>>) -> DiskJob<Vec<u32>> {
         Box::new(|| Some(families::count_descendants(lists)))
     }

@@ -28,9 +28,6 @@ pub trait Keeper {
     /// How many lapses have begun. Their sweeps go on whatever the node does.
     fn lapses(&self) -> u64;
 
-    /// Whether the present lapse's sweep has ended.
-    fn is_swept(&self) -> bool;
-
     /// The kernel has the true size of every open file again. The bar is set unless this is the latest lapse.
     fn note_recovery(&self, lapse: u64);
 

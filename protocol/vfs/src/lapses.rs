@@ -30,8 +30,6 @@ pub(crate) struct Lapses {
     /// The deadline that the keeper was last given.
     told: Cell<Option<Instant>>,
     is_suspended: Cell<bool>,
-    /// How many tasks are waiting for a sweep that they have asked for.
-    brief: Cell<usize>,
     timed: NotedVnodes,
     named: NotedVnodes,
     lent: NotedVnodes,
@@ -46,7 +44,6 @@ impl Lapses {
             keeper,
             told,
             is_suspended,
-            brief: Cell::new(0),
             timed,
             named,
             lent,
@@ -55,10 +52,7 @@ impl Lapses {
 
     /// `None` if it has passed. The keeper knows of the result.
     pub fn deadline(&self) -> Option<Instant> {
-        let (now, lease) = (
-            self.view.host().now(),
-            self.view.lease().filter(|_| !self.is_suspended.get() && self.brief.get() == 0),
-        );
+        let (now, lease) = (self.view.host().now(), self.view.lease().filter(|_| !self.is_suspended.get()));
         let deadline =
             lease.and_then(|lease| Some(now + (lease.valid_until.max(now) - now).checked_sub(MARGIN)?));
         if self.told.replace(deadline) != deadline {
@@ -120,20 +114,6 @@ impl Lapses {
 }
 
 impl Vfs {
-    /// Has the keeper empty the kernel's caches, and hide what cannot go. The lease stays.
-    pub(crate) async fn lapse_briefly(&self) {
-        let count = |change: isize| {
-            self.lapses.brief.update(|count| count.saturating_add_signed(change));
-            self.lapses.deadline();
-            self.lapses.view.lease_changed().notify();
-        };
-        count(1);
-        scopeguard::defer!(count(-1));
-        while !self.lapses.keeper.is_swept() {
-            self.host.sleep(Duration::from_millis(1)).await;
-        }
-    }
-
     /// While the mount is suspended, as for a sleep or a stop, it is in a lapse whatever its lease.
     pub fn set_suspended(&self, is_suspended: bool) {
         self.lapses.is_suspended.set(is_suspended);

@@ -39,12 +39,8 @@ impl Vfs {
                 }
             }
             self.host.meters().add("mount_pages_pinned", 1);
-            if std::env::var("LAPSE").is_ok() {
-                self.lapse_briefly().await;
-            } else {
-                self.drop_round_dirty_pages(&pages).await;
-                self.hide(pages.vnode(), writing.stores.unanswered()).await;
-            }
+            self.drop_round_dirty_pages(&pages).await;
+            self.hide(pages.vnode(), writing.stores.unanswered()).await;
             // The other machine's change may be a truncation, which clears the rest of the last page.
             writing.copies.forget(&WHOLE_FILE);
             let handle = pages.any_handle().map(Fh::handle);
