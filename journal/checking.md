@@ -2018,6 +2018,11 @@ A busy guest still counts instructions. But a host that stalls an idle guest for
 
 L18's case `copy_waits` failed once in `make test`. It had `forget` run for two stopped nodes as soon as status said `degraded`, and ignored the refusal for the second, which still counted as up 3 s later. It now waits until each is forgotten, and demands the same afterwards. Why the second was so late is not traced, and nobody else has judged the change.
 
+Three tests of stores to mappings have changed. The verdict on each is **to be checked**.
+- `both_have_the_page` demanded that the later of two stores wins, in both orders, and was marked as a limit. `stores_to_the_same_bytes.py` replaces it, and demands that the file holds the last store that was confirmed. So it allows an error, which the old one did not.
+- `open_beside_a_storer.py` keeps its program within 256 pages of what is saved, and stops opening at half of the file, and not three quarters. It still shows [N629](bugs/N629-an-open-waits-beside-a-storer.md) without the fix, in two runs of three.
+- K52's test in `turns.rs` stores after the other machine's `open`, since it had stopped showing its bug.
+
 `the_doctor_needs_no_options` in `packaging/test` failed on every virtual machine, since the doctor has a note for those. It now allows that one subject with that one grade, and nothing else.
 
 `gale_check.py` excused every look that went backwards by a mapping, a copy or `getcwd`, and `gale.py` did not count what such a look had seen. Both excuses are gone. A run of 228,576 calls with six faults then had no such look. A pause of 0.3 s at the right moment does show one, which is N1001.

@@ -29,11 +29,11 @@ In each, whoever is waited for may be waiting for this very answer, or for ever.
 
 | Wait | What can follow |
 |---|---|
-| `reach_for_save`, 3 s for which a call here waits for the file's token | K52, a limit of Linux ([inode-lock.md](inode-lock.md)). |
+| `reach_for_save`, 3 s for which a call here waits for the file's token | [K52](bugs/K52-a-save-returns-before-a-size-is-known.md#it-is-open-again), which is open. |
 | `pause_under_token`, 250 ms beside a stuck fill or write-back | A cached write that stands still is seen and then not, as in N177. |
 | `await_following`, 100 ms beside a move here, if one mover has been away | `getcwd` is old after the `rename` has returned (W13). Both changes have been made, so neither can fail, and each kernel keeps the locks that the other's move needs until it is answered. |
 | `await_holders` and `Padding::evict`, a second together | A stalled reader gets padding for contents. It is [a limit](limits-of-mappings.md#waits), W15. |
-| `make_way`, 250 ms | Dirty pages show old bytes after another machine's `munmap` or truncation. It is [a limit](limits-of-mappings.md#waits), W2. |
+| `make_way`, 250 ms | Dirty pages show old bytes after another machine's `munmap` or truncation. That is [W2](bugs/W2-old-pages-and-sizes-on-a-healthy-node.md#it-is-open-again), which is open. |
 
 ## Harmless
 | Wait | Why |

@@ -29,3 +29,18 @@ No save but a truncation beside dirty pages now keeps a token through its notice
 
 ## A long line is no circle
 An independent run of 600 nodes saw the limit run out for plain appends. [crowded-logs.md](../crowded-logs.md#a-notices-time-limit-k52) has the cause and the cure.
+
+## It is open again
+What is left had been called a limit. But the argument shows only that something must give way, and the timer lets the truncation succeed with its work undone.
+
+Its test had stopped showing it, unnoticed, since a limit may pass. The other machine's `open` had the store saved, so no page was dirty. The test now stores after that, and shows it.
+
+No further cure was built. These were weighed:
+
+| Cure | Why not |
+|---|---|
+| Fail the call that closes the circle | It [was built](../inode-lock.md#not-taken), and hung. Every such circle would cost an append `EINTR`, where now a load must fall within the moment until that append ends. |
+| Fail the truncation | It has been made by then. Before that, nothing tells the circle from any other recall of dirty pages. |
+| End in a lapse | A load from past the kernel's size asks nobody, so it gives `SIGBUS` in a lapse too (K51). |
+| Let the waiting write go ahead of the dirty pages, as a parting commit does | Its `fsync` would return while those show old bytes, which widens W2. An append in pieces also needs the token. |
+| Raise the size beside the waiting append | Its next piece would show in the wrong place, which is worse than a signal. |

@@ -59,3 +59,27 @@ But the change may be under way by then, so the repeated call would have to take
 ## Tests of narrower forms
 In `kernel/stores_saved_by_munmap.py`, two machines save stores to one file by `munmap`, and a mapping on a third shows old bytes after that has returned. One machine's store alone is seen in time.
 It did not show in 45 rounds while the third node ran freely. So the script keeps that node from its core for 0.4 s, which is well within its lease.
+
+## It is open again
+On today's mount, what is left had been called a limit, with no test. But the timer in `make_way` lets a `munmap` succeed with its work undone, so it is a bug. Two tests in `partings.rs` of `lab/kernel` now show it: by `sendfile`, and by a mapping beside 100 dirty pages.
+
+**Tried: end that wait in a lapse.** The keeper can hide any number of pages, and holds `sendfile` meanwhile. So a node whose pages did not go had it sweep, and kept its lease. That took 30 lines, and both tests passed.
+It is the commit "End the wait for dirty pages in a lapse", which the next removes.
+
+Two machines each stored to their own MiB of one file and called `msync`, for 15 s, with the descriptor closed as `numpy.memmap` has it. On the first, a bystander kept going through a mapping of 64 MiB. These are two runs each of a debug build, side by side on busy cores.
+
+| | Today | With the lapse |
+|---|---|---|
+| Lapses of the first machine | 0, 0 | 19, 19 |
+| The bystander's passes | 635, 662 | 193, 260 |
+| Its slowest pass | 0.01, 0.02 s | 0.95, 0.72 s |
+| MiB given to that machine's kernel or compared | 391, 443 | 1,486, 1,620 |
+| Saves of both storers | 65, 61 | 44, 47 |
+
+So plain jobs that race with nobody would empty a whole machine's cache about once a second, and bring it the errors of an absence. They gain nothing, since `msync` waits anyway, and a write-back does not say whether a `munmap` is waiting for it. That is worse than the bug.
+
+| Not tried | Why |
+|---|---|
+| Fence the file on the machine whose pages stay | Two jobs that store to different bytes and end together would lose stores. |
+| Answer all write-backs of that file but one, and hide that | It is the keeper's way, for one file, and the likeliest cure. It needs a note for stores that are answered and not yet buffered, up to 512 threads, and a bar that the node can set for one file. Pages behind a truncation would remain. |
+| Stop the file's mappers meanwhile | Finding them takes their `maps`, which the waiting `munmap` has locked. |

@@ -6,7 +6,7 @@ use larkfs_kernel::Settings;
 use larkfs_vfs::AccessMode;
 
 use crate::cluster::{cluster_with, flags};
-use crate::steps::{CALL_TIME_MAX, PAGE, start_as};
+use crate::steps::{CALL_TIME_MAX, PAGE, start, start_as};
 
 /// One machine's save replaces a whole segment, long before the other's pages from that segment are written back.
 #[test]
@@ -52,4 +52,54 @@ fn stores_outlast_the_segment_that_their_pages_came_from() {
         let expected = |page| [if page < TAIL { 9 } else { 0 }, 1];
         assert!((0..PAGES).all(|page| found[page * PAGE..][..2] == expected(page)), "stores are lost");
     }
+}
+
+/// Two machines unmap a file at once, each with `count` dirty pages. Returns whether, as the first call returns, the other machine
+/// shows its store to the last page.
+fn is_an_unmapping_seen(count: usize, by_sendfile: bool) -> bool {
+    let (world, stations) = cluster_with(Settings { is_recent: true, ..Settings::default() });
+    stations[4].save("file", vec![9; count * PAGE]);
+    let mappings = [0, 1].map(|machine| {
+        let station = &stations[machine];
+        let file = station.run(async |it| it.open("file", flags(AccessMode::ReadWrite)).await.unwrap());
+        let file = Rc::new(file);
+        station.on(&file, async |it| it.load(0, 1).await.map(|_| it.close_copy()).unwrap().await.unwrap());
+        file
+    });
+    let readers = [0, 1].map(|machine| stations[machine].open("file"));
+    (0..2)
+        .for_each(|it| stations[it].on(&mappings[it], async move |it| drop(it.load(0, count * PAGE).await)));
+    let unmapped = [0, 1].map(|machine| {
+        let file = mappings[machine].clone();
+        start(&stations[machine], async move {
+            for page in 0..count {
+                file.store((page * PAGE + machine) as u64, &[1]).await.unwrap();
+            }
+            file.unmap().await
+        })
+    });
+    let first = || unmapped.iter().position(|it| it.0.borrow().is_some());
+    assert!(world.run_until(CALL_TIME_MAX, || first().is_some()));
+    let (at, other) = first().map(|it| (((count - 1) * PAGE + it) as u64, 1 - it)).unwrap();
+    stations[other].on(&readers[other], async move |it| match by_sendfile {
+        true => it.send(at, 1).await.unwrap() == [1],
+        false => it.load(at, 1).await.unwrap() == [1],
+    })
+}
+
+#[test]
+fn a_mapping_shows_the_first_of_two_unmappings_at_once() {
+    assert!(is_an_unmapping_seen(32, false), "old bytes");
+}
+
+#[larkfs_bugs::open(W2, "old bytes")]
+#[test]
+fn so_it_does_beside_many_dirty_pages() {
+    assert!(is_an_unmapping_seen(100, false), "old bytes");
+}
+
+#[larkfs_bugs::open(W2, "old bytes")]
+#[test]
+fn so_does_sendfile() {
+    assert!(is_an_unmapping_seen(1, true), "old bytes");
 }

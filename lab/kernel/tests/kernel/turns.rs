@@ -320,15 +320,16 @@ fn no_reader_elsewhere_sees_half_a_write_that_stands_still() {
 }
 
 /// The truncation keeps a dirty page, that the token, and an append there waits for the token with the inode's lock in hand.
-#[larkfs_bugs::limit(K52, "an early end")]
+#[larkfs_bugs::open(K52, "an early end")]
 #[test]
 fn a_mapping_reaches_a_truncation_that_was_made_beside_dirty_pages() {
     at_each_step(|scene @ &Scene { world, there, path, .. }| {
         there.save(path, [1; 3000]);
         let file = Rc::new(scene.open(flags(AccessMode::ReadWrite)));
-        scene.here.on(&file, async |it| it.store(0, &[2]).await.unwrap());
         let reader = there.open(path);
         let log = there.run(async move |it| it.open(path, flags(AccessMode::ReadWrite)).await.unwrap());
+        // Those opens would have had an earlier store saved.
+        scene.here.on(&file, async |it| it.store(0, &[2]).await.unwrap());
         let (stop, truncated) = scene.stop(async move |_| file.truncate(20_000).await.unwrap());
         let appended = start(there, async move { log.append(vec![3; 3000]).await });
         world.run_for(Duration::from_secs(1));
