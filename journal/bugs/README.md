@@ -522,7 +522,7 @@ The *first audit of the code* is the [hostile reading of `d214d2e`](../open-bugs
 - [N812, N873](N812-N873-a-purge-dropped-pinned-pages.md): A purge dropped pages that a direct read had pinned.
 - [N874](N874-a-kill-can-still-lose-direct-input.md): On older kernels, a killed program can still lose another's direct input. It is open.
 - [N974](N974-a-store-saves-part-of-a-killed-write.md): A store saved one page of a killed write.
-- [N963](N963-a-restart-refuses-a-page.md): A restart gave `SIGBUS` for a page that never changed.
+- [N963](N963-a-restart-refuses-a-page.md): A restart gives `SIGBUS` for a page that never changed. One cause is fixed, and it is open.
 - [N1023](N1023-a-killed-write-stayed-in-a-sent-page.md): A killed write stayed for good in a page that a pipe held.
 - [N1130](N1130-a-killed-growing-write-undid-a-store.md): A killed write that would have lengthened its file undid a store.
 - [N1070, N1071](N1070-N1071-what-a-failed-write-does-to-stores.md): A failed write to a page with unsaved stores is saved in part, or undoes them. They are open.
