@@ -1988,6 +1988,9 @@ The same model judged these, by reading, and added the rows after the second.
 | `offer_twice_the_best`, in `overload.rs` | The best rate is a mean, and not the best second. The first four seconds of overload no longer count, and the backlog has 5 s of slack, and not 2. | **Looser** than the draft for a design that was rejected. A burst overstates the best rate, so that part is sound. |
 | `lock_crowds.rs` | A turn has 25 ms, and not 28. Its requests and recalls are held to those of a small crowd, and not to a fixed budget. | As strict about growth with the crowd. A cost that rose in both crowds would show only in the time. |
 
+## An append that stalls (J18)
+`an_append_that_stalls_for_too_long_does_not_succeed_in_two_parts` and the open `an_append_that_stalls_for_too_long_is_whole` made the same run. They are now one test, `an_append_that_stalls_for_long_is_whole`, which demands what both did, and must pass. Verdict: to be checked.
+
 ## An eviction by the host
 | Test | Change | Verdict |
 |---|---|---|

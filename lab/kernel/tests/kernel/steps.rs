@@ -5,7 +5,7 @@ use std::cell::{Cell, RefCell};
 use std::rc::Rc;
 use std::time::Duration;
 
-use larkfs_fs::Refusal;
+use larkfs_fs::{LockFamily, Refusal};
 use larkfs_kernel::{File, NodeState, Program, Settings, Stop};
 use larkfs_node::Node;
 use larkfs_vfs::{AccessMode, AllocateMode, AttrChange, Kernel, OpenFlags, RenameMode, Result, Vnode};
@@ -613,16 +613,36 @@ fn the_close_of_a_copy_of_its_descriptor_does_not_split_an_append() {
     }));
 }
 
+/// J18. Linux counts the first piece as written, so the record is whole only if the call succeeds.
 #[test]
-fn an_append_that_stalls_for_too_long_does_not_succeed_in_two_parts() {
-    append_beside_a_split_one(|scene, _, _stop| scene.world.run_for(4 * WHILE));
+fn an_append_that_stalls_for_long_is_whole() {
+    let is_whole = append_beside_a_split_one(|scene, _, _stop| scene.world.run_for(4 * WHILE));
+    assert!(is_whole, "the log keeps part of a record");
 }
 
-/// Linux counts the first piece as written, so the record is whole only if the call succeeds.
+#[test]
+fn it_does_not_keep_its_machines_other_files_locked() {
+    assert!(append_beside_a_split_one(|scene @ &Scene { world, here, path, .. }, _, _stop| {
+        let unlocked = start_as(here, 0, async move |it| {
+            let other = it.create(&format!("{path}.other"), flags(AccessMode::WriteOnly)).await.unwrap();
+            other.lock(LockFamily::Flock, 0..u64::MAX, true, true).await.unwrap();
+            other.unlock(LockFamily::Flock, 0..u64::MAX).await.unwrap()
+        });
+        world.run_for(2 * WHILE);
+        assert!(scene.returns(&unlocked), "a bystander's unlock waits");
+    }));
+}
+
+/// Its first piece has been saved by then, for the sake of the writes before it.
 #[larkfs_bugs::open(J18, "the log keeps part of a record")]
 #[test]
-fn an_append_that_stalls_for_too_long_is_whole() {
-    let is_whole = append_beside_a_split_one(|scene, _, _stop| scene.world.run_for(4 * WHILE));
+fn so_is_one_whose_node_is_then_cut_off() {
+    let is_whole = append_beside_a_split_one(|&Scene { world, here, .. }, _, _stop| {
+        world.run_for(3 * WHILE);
+        world.isolate(&here.computer);
+        world.run_for(LEASE_ENDS);
+        world.heal();
+    });
     assert!(is_whole, "the log keeps part of a record");
 }
 

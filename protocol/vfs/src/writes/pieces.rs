@@ -4,12 +4,11 @@
 //! 256 pages of memory. If the first piece were saved and the token let go, another machine's write would come before the rest.
 //! So a save or a recall also waits until the rest has been taken, or the call is known to have ended.
 //!
-//! The call may itself be waiting for that recall, as when its bytes are in a mapping. So in the end it is **cut short**: its
-//! rest is refused, and it returns the length of the first piece.
+//! Other programs wait for saves, and the rest may be waiting for the memory that first pieces hold. So in the end a save goes
+//! ahead **apart** from the rest, and the token is kept. It also does so beside a write-back that may be waiting for it.
 //!
-//! But a rest that the node has in hand may only be waiting for memory, which first pieces hold. A save then goes ahead **apart**
-//! from it, and the token is kept. Only a recall or a stop cuts such a call short. A save also goes ahead beside a write-back that
-//! may be waiting for it.
+//! A recall waits however long the call stands still. But the call may itself be waiting for that recall, as when its bytes are in
+//! a mapping. Only then, or in a stop, is it **cut short**: its rest is refused, and it returns the length of the first piece.
 
 use std::ops::Range;
 use std::pin::pin;
@@ -27,6 +26,8 @@ use crate::types::Origin;
 use crate::vfs::Vfs;
 
 const LOOK_INTERVAL: Duration = Duration::from_millis(5);
+/// The rest of a call that has stalled has this long to be taken, once it has come.
+const HINDRANCE_TIME_MAX: Duration = Duration::from_secs(2);
 
 /// What waits for the rest of a call.
 #[derive(Clone, Copy, PartialEq, Eq)]
@@ -114,7 +115,7 @@ impl Vfs {
     }
 
     async fn follow_call(&self, pages: &Rc<FilePages>, waiter: Waiter) {
-        let (first, mut in_line) = (&pages.writing.pauses.first_piece, None);
+        let (first, mut in_line, mut hindered_since) = (&pages.writing.pauses.first_piece, None, None);
         // Without the token, the piece is stranded or has been saved already.
         while let Some(mut piece) = first.get().filter(|it| !it.is_cut_short)
             && self.client.has_write_token(pages.vnode().ino())
@@ -133,22 +134,23 @@ impl Vfs {
             // The rest, or the errand that would show the call's end, waits for such a write-back, and that may wait for this save.
             let may_be_circle =
                 waiter == Waiter::Save && waited >= PATIENCE && !pages.writing.stores.unanswered().is_empty();
+            let has_stalled = waited >= STARVATION_TIME_MAX;
+            let is_hindered = has_stalled
+                && waiter == Waiter::Recall
+                && (pages.is_changing() || self.may_await_others(pages));
+            hindered_since = is_hindered.then(|| hindered_since.unwrap_or(now));
             if first.get().is_none_or(|it| (it.thread, it.end) != (piece.thread, piece.end)) {
                 in_line = Some((piece.end, self.take_lock(pages)));
             } else if has_ended {
                 first.set(None);
-            } else if may_be_circle
-                || waited >= STARVATION_TIME_MAX && waiter != Waiter::Recall && pages.is_changing()
+            } else if has_stalled && self.client.is_stopping()
+                || hindered_since.is_some_and(|it| now - it >= HINDRANCE_TIME_MAX)
             {
-                if waiter == Waiter::Save {
-                    first.update(|it| {
-                        it.map(|it| FirstPiece { awaited_since: None, is_saved_apart: true, ..it })
-                    });
-                    self.keep_token_for_rest(pages, self.client.want_write(pages.vnode().ino()));
-                }
-            } else if waited >= STARVATION_TIME_MAX {
                 tracing::warn!(vnode = ?pages.vnode(), "a write has stalled, and its first part is saved alone");
                 first.set(Some(FirstPiece { is_cut_short: true, ..piece }));
+            } else if may_be_circle || has_stalled && waiter == Waiter::Save {
+                first.update(|it| it.map(|it| FirstPiece { is_saved_apart: true, ..it }));
+                self.keep_token_for_rest(pages, self.client.want_write(pages.vnode().ino()));
             } else {
                 in_line = in_line.filter(|(end, _)| *end == piece.end);
                 in_line.get_or_insert_with(|| (piece.end, self.take_lock(pages)));
