@@ -107,6 +107,7 @@ impl Reader {
     pub async fn read(&self, handle: Handle, offset: u64, len: usize, versions: Versions) -> Result<Rope> {
         let opened = self.files.opened(handle)?;
         self.check_snapshot(&opened).await?;
+        let _reading = opened.file().begin_read();
         self.place_appends(opened.file(), offset.saturating_add(len as u64)).await?;
         let bytes = self.read_as(Destination::Caller, &opened, offset, len, versions).await?;
         self.session.note_read(opened.file().ino);

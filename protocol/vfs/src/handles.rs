@@ -97,6 +97,13 @@ impl Handles {
         self.has_any(vnode, |flags| flags.access == AccessMode::ReadOnly)
     }
 
+    /// Whether any other handle can read.
+    pub fn has_reader_besides(&self, vnode: Vnode, fh: Fh) -> bool {
+        let by_file = self.by_file.borrow();
+        let mut all = by_file.range((vnode, Fh(0))..=(vnode, Fh(u64::MAX)));
+        all.any(|(&(_, other), flags)| other != fh && flags.access != AccessMode::WriteOnly)
+    }
+
     pub fn has_any(&self, vnode: Vnode, matches: impl Fn(OpenFlags) -> bool) -> bool {
         self.find(vnode, matches).is_some()
     }

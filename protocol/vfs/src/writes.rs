@@ -196,7 +196,7 @@ impl Vfs {
             pages.writing.former_ends.lowest().unwrap_or(u64::MAX).min(*self.kernel_sizes(vnode).start());
         let stale_if_refused = is_cached.then(|| offset.min(old_end)..aim.end);
         let (mut stale, mut _overwriting) = (stale_if_refused.clone(), None);
-        let (mut growing, mut overtaken, mut must_be_announced) = (None, None, false);
+        let (mut growing, mut reach, mut overtaken, mut must_be_announced) = (None, aim.end, None, false);
         let written = unless_killed(kill, async {
             let vet = is_cached.then(|| pages.writing.cuts.vet(offset));
             self.foresee_growth(&pages, aim.end).await;
@@ -223,6 +223,7 @@ impl Vfs {
                 self.client.save(vnode.ino()).await?;
             }
             let mut clues = Clues { has_o_append: flags.append, may_append: false, was_misplaced: false };
+            let mut is_last_of_cached_append;
             let (written, place, start, may_go_on, awaits_fsync, wanted, _appending) = loop {
                 self.client.wait_for_room(handle, data.len()).await?;
                 clues.may_append = clues.may_append || self.may_append(origin, &pages, offset).await;
@@ -239,6 +240,7 @@ impl Vfs {
                     false => None,
                 };
                 let may_go_on = has_rest == Some(true) || self.may_go_on(origin, &aim, place, flags).await;
+                is_last_of_cached_append = has_rest == Some(false);
                 // The pieces of a synchronous write are saved together, by the `FSYNC` that follows them.
                 let awaits_fsync = flags.sync && is_cached && (may_go_on || may_be_later_piece);
                 match place {
@@ -266,8 +268,10 @@ impl Vfs {
 
                 let start = if place == Place::End { self.client.size(vnode.ino()) } else { Some(offset) };
                 let lands = start.map_or(aim.clone(), |start| start..start + len);
+                // An append that has been overtaken may aim below the kernel's size, and still lands at the end.
+                reach = aim.end.max(lands.end);
                 let least_size = lands.end.min(*self.kernel_sizes(vnode).start());
-                growing = (aim.end > least_size).then(|| pages.padding.begin_growth());
+                growing = (reach > least_size).then(|| pages.padding.begin_growth());
                 stale = (!is_cached || start != Some(offset)).then(|| {
                     _overwriting = Some(Stores::ignore(&pages, lands.clone()));
                     offset.min(lands.start)..aim.end.max(lands.end)
@@ -329,6 +333,10 @@ impl Vfs {
             let is_overtaken = *self.kernel_sizes(vnode).end() > offset
                 || start > Some(offset) && pages.padding.has_cached_handle();
             overtaken = (place == Place::End && is_overtaken).then_some(may_go_on);
+            if is_last_of_cached_append && !flags.sync && self.handles.has_reader_besides(vnode, fh) {
+                self.end_last_call(&pages);
+                self.place_appends(vnode).await;
+            }
             if pages.writing.closes.closer(fh) != closer
                 && self.may_lack_descriptor(origin, &pages, fh, &aim).await
             {
@@ -348,7 +356,7 @@ impl Vfs {
         }
         // Linux leaves a refused write's bytes in mappings, and would take them for stores if their page is dirty.
         stale = stale.or((is_cached && written.is_err()).then(|| aim.clone()));
-        let grows = written.is_ok() && aim.end > *self.kernel_sizes(vnode).start();
+        let grows = written.is_ok() && reach > *self.kernel_sizes(vnode).start();
         let has_lowered =
             written.is_ok() && self.is_too_long(&pages) && Box::pin(self.lower_amid_write(&pages)).await;
         let is_in_pages = stale.is_none() && !has_lowered;

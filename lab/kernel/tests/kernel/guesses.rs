@@ -11,24 +11,24 @@ use larkfs_world::{Computer, World};
 use crate::cluster::{LEASE_ENDS, Workstation, cluster_on, flags, for_each_seed_with};
 use crate::steps::{CALL_TIME_MAX, PAGE, Running, Scene, WHILE, at_each_step, start, start_as};
 
-fn open(station: &Workstation, path: &'static str, flags: OpenFlags) -> Rc<File> {
+pub fn open(station: &Workstation, path: &'static str, flags: OpenFlags) -> Rc<File> {
     Rc::new(station.run(async move |it| it.create(path, flags).await.unwrap()))
 }
 
-fn append_and_save(station: &Workstation, path: &'static str, bytes: Vec<u8>) -> Running<()> {
+pub fn append_and_save(station: &Workstation, path: &'static str, bytes: Vec<u8>) -> Running<()> {
     start_as(station, 0, async move |it| {
         let log = it.open(path, OpenFlags { append: true, ..flags(AccessMode::WriteOnly) }).await.unwrap();
         log.write(0, bytes).await.and(log.close().await).unwrap()
     })
 }
 
-fn finish<T>(world: &World, running: Running<T>) -> T {
+pub fn finish<T>(world: &World, running: Running<T>) -> T {
     assert!(world.run_until(CALL_TIME_MAX, || running.0.borrow().is_some()), "a call hangs");
     running.0.take().unwrap()
 }
 
 /// Each stretch of equal bytes, with its length.
-fn runs_in(station: &Workstation, path: &'static str) -> Vec<(u8, usize)> {
+pub fn runs_in(station: &Workstation, path: &'static str) -> Vec<(u8, usize)> {
     let log = station.on(&station.open(path), async |it| it.read(0, 256 * PAGE).await.unwrap());
     log.chunk_by(u8::eq).map(|run| (run[0], run.len())).collect()
 }

@@ -74,6 +74,7 @@ impl Reader {
             self.check_snapshot(&opened).await?;
         }
         file.has_had_pages.set(true);
+        let _reading = file.begin_read();
         let _or_they_show_where_they_would_land = self.place_appends(file, 0).await;
         self.read_pages(handle, offset, len).await.inspect(|_| self.session.note_read(file.ino))
     }

@@ -23,6 +23,7 @@ use larkfs_fs::{Allocate, Attr, Handle, Place, Revocation, Seek, WriteMode};
 use larkfs_host::Signal;
 
 use crate::error::{Error, Result};
+use crate::ids::Vnode;
 use crate::kernel::SystemCall;
 use crate::notes::{Note, Noted};
 use crate::pages::{FilePages, STUCK_AFTER};
@@ -228,6 +229,14 @@ impl Vfs {
         let reached = pages.writing.append_reached.take();
         pages.writing.append_reached.set(reached.clone());
         select(OptionFuture::from(reached), pin!(self.until_lapse())).await;
+    }
+
+    /// An unsaved append moves if its node goes away, and a cached one is read with no request. So it is saved before another
+    /// handle can see it. A failure is for its writer's `close` or `fsync` to report.
+    pub(crate) async fn place_appends(&self, vnode: Vnode) {
+        if self.client.has_unsaved_appends(vnode.ino()) {
+            _ = Box::pin(self.client.save_unannounced(vnode.ino())).await;
+        }
     }
 
     /// After an asynchronous write has failed, the kernel itself truncates the file to its own size. That cannot be told
