@@ -18,3 +18,4 @@ An independent record of clients' requests met the same bug in 40c8c4e3, beside 
 
 ## What is left
 Linux fixes the kind of a handle at `open`. So the promise does not hold for a growing file if `O_DIRECT` was added by `fcntl`. Nor does it where a direct handle could not be mapped (before Linux 6.6), or where io_uring does not advance its position (L51).
+That became [N813](N813-a-direct-read-goes-on-in-the-pages.md), which is fixed.

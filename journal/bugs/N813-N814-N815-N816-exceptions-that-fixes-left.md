@@ -1,6 +1,6 @@
 # N813, N814, N815, N816: exceptions that four fixes have left
 
-Found by an independent reading of the manual's changes since 40c8c4e3 ([its verdicts](../checking.md#verdicts-on-the-changes-since-40c8c4e3)). **They are open.**
+Found by an independent reading of the manual's changes since 40c8c4e3 ([its verdicts](../checking.md#verdicts-on-the-changes-since-40c8c4e3)). [N813 has since been fixed](N813-a-direct-read-goes-on-in-the-pages.md).
 
 Each fix had written what it does not cure into the manual, as a limit. But the promises stand as they were, so these are bugs. None has been reproduced, and no further cure has been tried.
 

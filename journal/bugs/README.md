@@ -480,6 +480,8 @@ The *first audit of the code* is the [hostile reading of `d214d2e`](../open-bugs
 - [N973](N973-a-limit-on-real-time-kills-the-node.md): Small writes killed a node that had an `RLIMIT_RTTIME` of zero.
 - [N626, N683, J31](N626-N683-J31-a-loan-spoils-nice.md): `nice(5)` after small writes left a job at -5.
 - [N891](N891-a-hurry-undoes-a-change-of-policy.md): A reader's `sched_setscheduler` was refused or undone while it was hurried.
+- [N981, N1002, N1100](N981-N1002-N1100-an-append-is-read-at-a-guessed-place.md): An unsaved append is read at a guessed place.
+- [N1022](N1022-an-overtaken-append-is-sent-as-zeroes.md): An overtaken append was sent as zeroes.
 - [J18](J18-an-append-in-pieces-is-torn.md): An append that Linux sends in pieces can be torn.
 - [N890](N890-a-size-amid-an-append.md): A `stat` on the writer's machine shows a size within an append, as on a local disk.
 - [N607](N607-a-lost-holder-reads-new-attributes.md): A lost lock's holder read the next holder's extended attributes.
@@ -514,6 +516,7 @@ The *first audit of the code* is the [hostile reading of `d214d2e`](../open-bugs
 - [N702, N834](N702-N834-a-write-walked-all-handles.md): Each cached write walked all open handles.
 - [N730](N730-the-last-release-could-not-be-upgraded.md): The last release could not be upgraded.
 - [N811, N812, N831, N832, N833](N811-N812-N831-N832-N833-a-purge-harmed-bystanders.md): A purge harmed bystanders.
+- [N813](N813-a-direct-read-goes-on-in-the-pages.md): A direct read of a growing file went on in the pages.
 - [N813, N814, N815, N816](N813-N814-N815-N816-exceptions-that-fixes-left.md): Exceptions that four fixes have left.
 - [N820, N821, N822, N823](N820-N821-N822-N823-an-import-and-its-sources.md): An import misjudged its source.
 - [N824](N824-a-backup-parted-a-file-with-many-names.md): A backup parted a file with many names.

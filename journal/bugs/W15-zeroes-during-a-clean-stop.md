@@ -33,3 +33,17 @@ A look at every thread before each append would cure it, and was not built. Two 
 - *The unrelated sender.* `filemap_splice_read` takes a reference to the page and then reads the size, with no lock and no request. So the node can neither refuse that call nor hear of it.
   Filling the padding first is impossible too, since `NOTIFY_STORE` raises the size before it copies. Only a look at every thread of the machine before each append is left, at 0.7 s for 10,000 threads. It has not been tried.
 - *A sender that gets no core at a lapse.* The size must be raised before the lease ends, or other copies would stop short, so that wait cannot be longer.
+
+## Every holder is now waited for
+An audit of the limits found that the two timers were kept only for availability: a pipe can hold a page for ever, and looks just like a stalled reader. But a reader that has taken the page and not yet the size does not sleep in between, so it *wants a core*, and a pipe does not.
+
+**Fix.** After a padded page has been dropped from under somebody, the node looks at the state of every thread. Of those that want a core and get none for 20 ms, it keeps the ones whose process has the file open. It lends them priority, and the size rises only once each has slept or run (`mount/linux/runners.rs`).
+There is no limit on that wait. The search runs beside the 100 ms that were there already, and one search serves all files whose pages were dropped before it began. It reads `status`, `schedstat` and `fdinfo`, and not `stat`, which can wait for an `execve`.
+
+Waiting for every stalled thread, whatever it has open, would be simpler. But one throttled container would then stop all logs. Searching descriptors first costs more, since renderers have thousands.
+
+**Cost.** Growing a file whose last page is mapped elsewhere took 123 ms before and 148 ms after. Beside 2,000 more threads it took 127 and 151 ms. That is a release build against a development build, on a busy host. With many more threads the search outlasts the 100 ms. A growth whose last page can be evicted pays nothing.
+
+**What is left** is in [the manual](../../docs/limits.md#a-stalled-reader-that-larkfs-cannot-find-can-get-zeroes).
+
+**Tests.** `a_follower_that_stands_still_for_long_gets_no_zeroes` in `lab/kernel` failed before. The model is told who holds a page, so the search itself has only the unit tests in its file. `unrelated_sender.py` shows nothing on a kernel that does not preempt its own code, with the fix or without.

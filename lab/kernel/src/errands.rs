@@ -342,6 +342,24 @@ impl Kernel for Linux {
         self.run(ErrandId::OTHER, async |thread| _ = thread.ask(async |_, _| Ok(())).await)
     }
 
+    fn await_replies(&self) -> Finished {
+        ready(()).boxed_local()
+    }
+
+    fn let_run(&self, threads: Vec<u32>) -> Finished {
+        let (stops, hurried) = (self.stops.clone(), self.hurry(threads.clone()));
+        async move {
+            hurried.await;
+            stops.lifted_from(&threads).await
+        }
+        .boxed_local()
+    }
+
+    /// Only a thread that has a page is told apart from one that sleeps.
+    fn let_users_run(&self, vnode: Vnode, _: Duration) -> Finished {
+        self.let_run(self.page_holders.borrow().iter().filter(|it| it.0 == vnode).map(|it| it.1).collect())
+    }
+
     fn hurry(&self, threads: Vec<u32>) -> Finished {
         self.run(ErrandId::OTHER, async |Thread { linux, .. }| {
             linux.hurried.borrow_mut().extend(threads);

@@ -178,6 +178,11 @@ impl File {
         self.copy_pages(&thread, offset..offset + len as u64).await
     }
 
+    /// `POSIX_FADV_WILLNEED`, which begins a read ahead of these pages.
+    pub fn advise(&self, pages: Range<u64>) {
+        self.begin().0.read_ahead(&self.opened, pages)
+    }
+
     async fn copy_pages(&self, thread: &Thread, wanted: Range<u64>) -> Result<Vec<u8>> {
         let (inode, end, mut bytes) = (&self.opened.inode, wanted.end, Vec::new());
         for (index, part) in parts_of(wanted) {
@@ -187,7 +192,10 @@ impl File {
             }
             let page = thread.page(&self.opened, index, end.div_ceil(PAGE_BYTES)).await?;
             if bytes.is_empty() || in_file() < PAGE_BYTES {
+                let (holders, holder) = (&thread.linux.page_holders, (inode.vnode, thread.origin.thread));
+                holders.borrow_mut().insert(holder);
                 thread.may_be_preempted().await;
+                holders.borrow_mut().remove(&holder);
             }
             bytes.extend_from_slice(&page.bytes(part.start..in_file()));
             if in_file() < part.end {
@@ -214,6 +222,22 @@ impl File {
                 return Ok(bytes);
             }
         }
+    }
+
+    /// A `read` after `fcntl` has added `O_DIRECT`. Linux takes what the file has gained since a short answer from its pages.
+    pub async fn read_with_added_flag(&self, offset: u64, len: usize) -> Result<Vec<u8>> {
+        let (thread, inode, fh) = self.begin();
+        thread.stat(inode, Some(fh)).await?;
+        let read = thread.inquire(async |vfs, origin| {
+            vfs.read(origin, inode.vnode, fh, offset, len, ReadInto::BufferAtOnce).await
+        });
+        let mut bytes = read.await?.to_bytes().to_vec();
+        thread.may_be_preempted().await;
+        let rest = offset + bytes.len() as u64..offset + len as u64;
+        if rest.start < rest.end.min(inode.size()) {
+            bytes.extend(self.copy_pages(&thread, rest).await?);
+        }
+        Ok(bytes)
     }
 
     /// A page fault, unless the page is mapped.
@@ -543,6 +567,11 @@ impl File {
         let thread = linux.thread(opener.uid, SystemCall::Other, None);
         linux.processes.borrow_mut().insert(thread.origin.thread, opener.thread);
         thread.ask(async |vfs, origin| vfs.flush(origin, inode.vnode, reply.fh, reply.fh.0).await).await
+    }
+
+    /// For a file that has no descriptor, as that of a program which ends.
+    pub fn let_go(mut self) {
+        self.is_closed = true;
     }
 
     pub async fn close(mut self) -> Result<()> {

@@ -58,6 +58,8 @@ pub struct Linux {
     pub(crate) write_lengths: RefCell<BTreeMap<u32, u64>>,
     pub(crate) keeper: KeeperState,
     pub(crate) hurried: RefCell<Vec<u32>>,
+    /// The threads that have taken a page of a file, and have yet to look at its size.
+    pub(crate) page_holders: RefCell<BTreeSet<(Vnode, u32)>>,
     pub(crate) hurry_began: Signal,
     pub(crate) stops: Rc<Stops>,
     pub(crate) refreshes_to_overtake: Cell<usize>,
@@ -110,6 +112,7 @@ impl Linux {
             write_lengths: RefCell::default(),
             keeper: KeeperState::default(),
             hurried: RefCell::default(),
+            page_holders: RefCell::default(),
             hurry_began: Signal::default(),
             stops: Rc::default(),
             refreshes_to_overtake: Cell::new(0),

@@ -198,7 +198,7 @@ impl Thread {
         Ok(page)
     }
 
-    fn read_ahead(&self, file: &Rc<Opened>, Range { start, end }: Range<u64>) {
+    pub fn read_ahead(&self, file: &Rc<Opened>, Range { start, end }: Range<u64>) {
         let cache = &file.inode.pages;
         let end = end.min(start + REQUEST_PAGES_MAX).min(file.inode.size().div_ceil(PAGE_BYTES));
         let absent = (start..end).take_while(|&index| cache.get(index).is_none());

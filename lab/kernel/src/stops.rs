@@ -45,6 +45,10 @@ impl Stops {
         self.lifted.wait_until(|| !self.holds(thread)).await
     }
 
+    pub async fn lifted_from(&self, threads: &[u32]) {
+        self.lifted.wait_until(|| !threads.iter().any(|&it| self.holds(it))).await
+    }
+
     pub fn holds(&self, thread: u32) -> bool {
         self.steps_left.borrow().get(&thread) == Some(&None)
     }

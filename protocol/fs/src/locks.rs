@@ -175,6 +175,7 @@ impl Locks {
             attempts.iter().position(|&owner| owner == lock.owner).map(|at| attempts.swap_remove(at));
         }
         opened.locker.set(Some(lock.owner));
+        self.await_former_owner(file, lock.owner, handle).await;
         let _turn = file.locking.take(1).await;
         if reply.is_canceled() {
             return;

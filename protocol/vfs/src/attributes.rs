@@ -206,7 +206,7 @@ impl Vfs {
                 let attr = self.in_safe_hands(vnode, change).await?;
                 return Ok(self.while_size_may_rise(vnode, self.with_kernels_size(vnode, attr)).await);
             }
-            self.executables.check(vnode, Use::Writing)?;
+            self.check_use(vnode, Use::Writing).await?;
             let truncated = async {
                 if let Some(fh) = change.fh {
                     self.client.note_author(fh.handle(), origin.thread).await;

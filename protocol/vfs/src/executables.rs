@@ -3,10 +3,15 @@
 
 use std::cell::RefCell;
 use std::collections::BTreeSet;
+use std::time::Duration;
 
 use crate::error::{Error, Result};
 use crate::ids::{Fh, Vnode};
 use crate::types::{AccessMode, OpenFlags};
+use crate::vfs::Vfs;
+
+/// A running program may wait for a page for ever, and must not keep a refusal from being given.
+const RELEASE_TIME_MAX: Duration = Duration::from_secs(2);
 
 #[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
 pub(crate) enum Use {
@@ -24,12 +29,9 @@ impl Use {
 pub(crate) struct Executables(RefCell<BTreeSet<(Vnode, Use, Fh)>>);
 
 impl Executables {
-    pub fn check(&self, vnode: Vnode, wanted: Use) -> Result<()> {
+    fn in_the_way(&self, vnode: Vnode, wanted: Use) -> Vec<Fh> {
         let other = if wanted == Use::Running { Use::Writing } else { Use::Running };
-        match self.0.borrow().range((vnode, other, Fh(0))..=(vnode, other, Fh(u64::MAX))).next() {
-            Some(_) => Err(Error::TextBusy),
-            None => Ok(()),
-        }
+        self.0.borrow().range((vnode, other, Fh(0))..=(vnode, other, Fh(u64::MAX))).map(|it| it.2).collect()
     }
 
     pub fn add(&self, vnode: Vnode, fh: Fh, flags: OpenFlags) {
@@ -40,5 +42,20 @@ impl Executables {
         for it in [Use::Running, Use::Writing] {
             self.0.borrow_mut().remove(&(vnode, it, fh));
         }
+    }
+}
+
+impl Vfs {
+    pub(crate) async fn check_use(&self, vnode: Vnode, wanted: Use) -> Result<()> {
+        let in_the_way = || self.executables.in_the_way(vnode, wanted);
+        let earlier = in_the_way();
+        if earlier.is_empty() {
+            return Ok(());
+        }
+        let released = Box::pin(self.await_releases(earlier.clone()));
+        let _or_it_is_in_use = self.host.timeout(RELEASE_TIME_MAX, released).await;
+        // A later handle has found this one in its way.
+        let is_busy = in_the_way().iter().any(|it| earlier.binary_search(it).is_ok());
+        if is_busy { Err(Error::TextBusy) } else { Ok(()) }
     }
 }

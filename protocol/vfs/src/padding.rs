@@ -3,16 +3,21 @@
 //! A reader takes a page, and only then looks at the size. If the size rises in between, it takes the padding for data,
 //! even if the page has been dropped. So that page is first *evicted*, which the kernel does only if nobody holds or maps
 //! it. If that fails, the node waits for whoever holds it. A pipe or a mapping can keep it for ever, and then it is dropped all
-//! the same. The size does not rise until the file's known readers have been made to run, and all others have had time to.
+//! the same. The size does not rise until every thread that may have it has run. The known readers are hurried at once, and the
+//! others are searched for.
+//!
+//! A direct read through a cached handle looks at the size after its answer too, and is waited for in the same way.
 //!
 //! On most kernels `sendfile` takes pages even through a handle with direct I/O, so this holds for every kind of handle.
 
 use std::cell::{Cell, RefCell};
-use std::collections::VecDeque;
+use std::collections::{BTreeSet, VecDeque};
 use std::ops::Range;
 use std::rc::Rc;
 use std::time::Duration;
 
+use futures::FutureExt;
+use futures::future::{OptionFuture, Shared, join};
 use larkfs_base::Instant;
 use larkfs_host::Host;
 
@@ -31,6 +36,14 @@ const HURRIES: u32 = 4;
 const READERS_MAX: usize = 64;
 const READERS_PER_NOTE: usize = 16;
 
+/// The threads that have had a short answer to a direct read, and may have yet to compare it with the size.
+#[derive(Default)]
+struct ShortReads {
+    threads: RefCell<BTreeSet<u32>>,
+    /// Ends once the earlier ones have done so.
+    compared: RefCell<Option<Shared<Finished>>>,
+}
+
 pub(crate) struct Padding {
     host: Host,
     kernel: Rc<dyn Kernel>,
@@ -45,8 +58,11 @@ pub(crate) struct Padding {
     is_appending: Cell<bool>,
     /// When a padded page was last dropped while somebody may have held it.
     taken_at: Cell<Option<Instant>>,
+    /// Ends once whoever held it at that time has run. A growth that gives up leaves this to the next.
+    holders_ran: RefCell<Option<(Instant, Shared<Finished>)>>,
     /// The threads that have lately opened or read the file.
     readers: RefCell<VecDeque<u32>>,
+    short_reads: ShortReads,
     /// A thread can lack a core for longer than the node takes to start again.
     noted_readers: Cell<Vec<Noted>>,
     notes: Notes,
@@ -65,7 +81,9 @@ impl Padding {
             is_growing,
             is_appending: Cell::default(),
             taken_at,
+            holders_ran: RefCell::default(),
             readers,
+            short_reads: ShortReads::default(),
             noted_readers: Cell::default(),
             notes,
         }
@@ -94,6 +112,22 @@ impl Padding {
             let noted = parts.filter_map(|it| self.notes.write(&Note::Readers(self.vnode, it.into())));
             self.noted_readers.set(noted.collect());
         }
+    }
+
+    pub fn note_short_read(&self, thread: u32) {
+        // For the next process, which knows only the readers.
+        self.note_reader(thread);
+        if self.short_reads.threads.borrow().len() >= READERS_MAX {
+            self.host.spawn(self.let_short_reads_end());
+        }
+        self.short_reads.threads.borrow_mut().insert(thread);
+    }
+
+    fn let_short_reads_end(&self) -> Shared<Finished> {
+        let ShortReads { threads, compared } = &self.short_reads;
+        let (earlier, latest) = (compared.take(), self.kernel.let_run(threads.take().into_iter().collect()));
+        let all = join(OptionFuture::from(earlier), latest).map(drop).boxed_local().shared();
+        compared.borrow_mut().insert(all).clone()
     }
 
     /// The keeper has dropped an earlier process's pages, whoever held them.
@@ -233,16 +267,41 @@ impl Padding {
         let _or_it_is_in_a_pipe = self.host.timeout(HOLD_TIME_MAX, let_go).await;
     }
 
-    /// Waits until no reader should still have a padded page that has been dropped.
+    /// Waits until no reader should still have a padded page that has been dropped, or go by the present size.
     pub async fn released(&self) {
+        loop {
+            self.await_grace().await;
+            let ShortReads { threads, compared } = &self.short_reads;
+            let unfinished = compared.borrow().clone().filter(|it| it.peek().is_none());
+            match unfinished {
+                Some(compared) => compared.await,
+                None if !threads.borrow().is_empty() => self.let_short_reads_end().await,
+                None => return,
+            }
+        }
+    }
+
+    async fn await_grace(&self) {
         while let Some(taken_at) = self.taken_at.get() {
             self.host.meters().add("mount_growths_delayed", 1);
+            let holders_ran = self.let_holders_run(taken_at);
             // A loan is short, and is wasted if its thread's core is itself not running, as in a virtual machine.
             for share in 1..=HURRIES {
                 self.hurry_readers().await;
                 self.host.sleep_until(taken_at + GRACE * share / HURRIES).await;
             }
+            holders_ran.await;
             self.taken_at.update(|latest| latest.filter(|&it| it != taken_at));
         }
+    }
+
+    fn let_holders_run(&self, taken_at: Instant) -> Shared<Finished> {
+        let mut last = self.holders_ran.borrow_mut();
+        last.take_if(|(at, _)| *at != taken_at);
+        last.get_or_insert_with(|| {
+            (taken_at, self.kernel.let_users_run(self.vnode, self.host.now() - taken_at).shared())
+        })
+        .1
+        .clone()
     }
 }

@@ -8,10 +8,10 @@ use std::rc::Rc;
 use std::time::Duration;
 
 use larkfs_base::{Ino, NodeId};
-use larkfs_meta::{FinishCloses, Lock};
+use larkfs_meta::{FinishCloses, Lock, LockOwner};
 
 use super::Locks;
-use crate::files::OpenFile;
+use crate::files::{File, OpenFile};
 use crate::{Handle, Result};
 
 /// For one answer. The question is put again for as long as the node says that it is still at it.
@@ -48,6 +48,19 @@ impl Locks {
         }
     }
 
+    /// The kernel names a descriptor's locks by an address, which its next `open` can get before the release has come. The
+    /// closed descriptor's locks must not pass to the new one.
+    pub(super) async fn await_former_owner(&self, file: &File, owner: LockOwner, handle: Handle) {
+        let former = file.locks.borrow().of(owner).map(|it| it.handle);
+        if former.is_some_and(|it| it != handle && self.may_be_closed(it)) {
+            while !self.clone().finish_closes(FinishCloses(file.ino)).await {}
+        }
+    }
+
+    fn may_be_closed(&self, handle: Handle) -> bool {
+        self.files.opened(handle).is_ok_and(|it| it.has_been_flushed.get())
+    }
+
     async fn ask_to_finish(&self, node: NodeId, ino: Ino) -> bool {
         let view = self.session.view();
         match node == view.me() {
@@ -62,7 +75,15 @@ impl Locks {
         let (host, began) = (self.session.host(), self.session.host().now());
         if !file.locks.borrow().is_empty() {
             // A kernel whose queue is never empty must not keep a refusal from being given.
-            let _or_it_is_too_busy = host.timeout(FINISH_TIME_MAX, self.session.kernel().catch_up()).await;
+            let closed = file
+                .locks
+                .borrow()
+                .all()
+                .map(|(_, it)| it.handle)
+                .filter(|&it| self.may_be_closed(it))
+                .collect();
+            let released = self.session.kernel().await_releases(closed);
+            let _or_it_is_too_busy = host.timeout(FINISH_TIME_MAX, released).await;
         }
         let turn = async {
             if file.releases.get() > 0 {
