@@ -146,17 +146,10 @@ impl Vfs {
         }
         let call = self.call_of_write(origin, former, handle, has_o_append).await;
         if let SystemCall::Write { appends, .. } = call {
-            let appends = appends.unwrap_or(has_o_append);
-            // The kernel has already worked the position out from this offset.
-            if appends && !self.client.is_amid_append(ino) && !self.is_end(pages, handle, offset).await? {
-                Box::pin(self.prepare_for_second_try(pages, handle, offset)).await;
-                return Err(Error::Interrupted);
-            }
-            return Ok(known(appends));
+            return Ok(known(appends.unwrap_or(has_o_append)));
         }
         // io_uring may write on a thread's way out of any call.
-        let is_believed =
-            !may_append || call == SystemCall::UNSEEN && !former.overriding.borrow().contains(&handle);
+        let is_believed = !may_append || !former.overriding.borrow().contains(&handle);
         if has_o_append && (is_believed || self.is_end(pages, handle, offset).await?) {
             return Ok(known(may_append));
         }
