@@ -55,3 +55,25 @@ But a killed program's `FLUSH` is a forced request, which waits even unread. So 
 `fuse_request_queue_background` keeps a fill in the kernel once that many are out, with its pages locked. A sweep goes round only the pages of requests that it has seen, so it waits for a fill that waits for the sweep.
 The mount asks for 65,535. `debugged_punches` has root set it to 1, and passes as `with_the_usual_room` otherwise. The node could write the setting back, but only by overruling root, and only after a hang had begun.
 The check added that programs could use up all 65,535 with reads ahead. That was not run.
+
+## Refusing overtaken appends was built, and is worse (L8, W3)
+An audit of the limits held that both are bugs, since an error would cure them at a price. So they are now known issues, and that price has been measured.
+The commit "Refuse every append that another machine has overtaken" has both cures, with the turns of W18, and the next removes them. An append through io_uring that is not at the true end gets `EAGAIN`, and a plain one `EINTR`.
+
+It does end L8's case, and W3's two that were run got an error in place of a wrong position. But three machines that share a log with plain `O_APPEND`, and no fault, fared as follows. Each cell is one run, on a busy host.
+
+| Mean pause between a machine's appends | io_uring, without | With the cure | `write`, without | With the cure |
+|---|---|---|---|---|
+| None, for 3 s | 0 of 2,472 refused | 3 of 267 | 0 of 3,729 | 3 of 556 |
+| 50 ms, for 3 s | 0 of 137 | 3 of 86 | 0 of 174 | 3 of 93 |
+| 2 s, for 24 s | 0 of 40 | **11 of 34** | 0 of 37 | **12 of 36** |
+
+The turns do hold a busy log to one refusal for each machine, at a seventh to a ninth of its speed. A quiet log is worse off: the turns end after a second, and another machine's append stays unsaved for just as long. So a third of its lines are refused, and few programs look at the result of a write to their log.
+The `fixed` case `copy_after_an_overtaken_append.py` failed too. Our first run counted no refusal of a plain `write`, since Python repeats that call by itself.
+
+| Also weighed, and not built | Why not |
+|---|---|
+| Turns for as long as the log is open | Idle machines would pass the token round for ever, with their inodes locked in between. |
+| Commit each doubtful append at once, if the saved size is still its offset | Only calls that truly overlap would be refused. But each append would cost a commit, and a busy log's writers would still get errors. |
+| Have io_uring repeat a short write | From memory of its source, a worker takes that for final too. |
+| Set the position afterwards, through a copy of the descriptor | `lseek` with `SEEK_CUR` sends no request, so nothing could keep the program from asking first. |

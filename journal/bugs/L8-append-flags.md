@@ -95,6 +95,8 @@ sends the descriptor's flags alone. So the two readings give requests that are e
 
 A node that cannot see its callers knows neither flag, and loses nothing by that ([L27](L27-unseen-appends-overwrite.md)).
 
+The refusal has since been [built and measured](../limits-of-writes.md#refusing-overtaken-appends-was-built-and-is-worse-l8-w3), and the first form is open.
+
 ## Review of the former ends of files that are opened later
 The fix stays. Three machines appended 2,745 records by `O_APPEND`, `pwritev2`, AIO and rings whose entries did not stay, each through a descriptor of its own. In between, the log was closed, or was open only for reading or with `O_PATH`.
 Other programs kept calling `stat` or `utime`, opening it or listing its directory. No record was lost or doubled, and the only error was a ring's `EAGAIN`. With the fix taken out, `opened_each_time` lost 10 of 752 records, and the unit test failed.

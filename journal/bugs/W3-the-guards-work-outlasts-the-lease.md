@@ -51,3 +51,6 @@ The kernel sets the position to its own size of the file plus the count in the r
 - **`ulimit -f`** (`size_limit_in_a_pause`). `generic_write_check_limits` refuses the append before any request is sent, and `fcntl` and `RWF_APPEND` send none that would warn the node. Any size that is large enough to make copies ask can be over a limit.
   Only the inode's lock could stop it, on every file that is open for reading and writing, at a thread each and with waits that cannot be killed. That was not built.
 - **`lseek`** reads the kernel's size some time after the node's answer, and nothing bounds that time for a thread without a core. The guard must inflate the file within the lease, or copies would stop at an old end. No cure was tried.
+
+## The position is open again
+Refusing an overtaken append was [built and measured](../limits-of-writes.md#refusing-overtaken-appends-was-built-and-is-worse-l8-w3). It failed a third of the lines of a quiet shared log, and was removed.
