@@ -1,4 +1,4 @@
-"""Every machine appends to some logs, which programs follow by `sendfile`. All that they get must be in the logs, at that place.
+"""Every machine appends to some logs, which programs follow by `sendfile`. Their copies must equal the logs.
 
 The races are forced in `followers.rs` of the model, and show here only in some runs.
 With `paused` (N981), the first node is paused, so that its unsaved appends land behind the others'.
