@@ -19,8 +19,8 @@ use crate::Manager;
 const SWEEP_TIME_MAX: Duration = Duration::from_secs(600);
 /// Times are rounded up to this, so that a file's readers cost only so many entries in the log.
 const SWEEP_TIME_STEP_MILLIS: u64 = 50;
-/// Far longer than a writer takes to send its request again.
-const WATCH_OUTLASTS_WAIT_BY: Duration = Duration::from_secs(60);
+/// Beyond this many, the writers of every slow file wait.
+const HELD_FILES_MAX: usize = 100_000;
 
 /// The holders whose leases have ended.
 pub(crate) struct Absentees {
@@ -28,8 +28,10 @@ pub(crate) struct Absentees {
     unstruck: RefCell<BTreeMap<NodeId, LeaseId>>,
     /// No lease on the roll has been lost later, in this term or an earlier one.
     last_loss: Cell<Loss>,
-    /// The slow files that writers have had to wait for. Only the loss of one of their own holders lengthens that wait.
-    watched: RefCell<BTreeMap<Ino, Watch>>,
+    /// The same for a lease of which it is not known what it held, as before the roll has been called.
+    last_blind_loss: Cell<Loss>,
+    /// The same for each file whose tokens a later one had. No other file's writers wait for those.
+    held: RefCell<BTreeMap<Ino, Instant>>,
     /// Of the sweep times that this manager has met.
     longest_time: Cell<Duration>,
     changed: Signal,
@@ -42,12 +44,11 @@ struct Loss {
     age: Option<Duration>,
 }
 
-struct Watch {
-    loss: Loss,
-    until: Instant,
-}
-
 impl Loss {
+    fn at(known_at: Instant) -> Loss {
+        Loss { known_at, age: Some(Duration::ZERO) }
+    }
+
     fn end_of_sweep(self, time: Duration) -> Instant {
         self.known_at + time.saturating_sub(self.age.unwrap_or_default())
     }
@@ -55,19 +56,16 @@ impl Loss {
 
 impl Absentees {
     pub fn new(now: Instant) -> Absentees {
-        let (unstruck, watched, longest_time, changed) = Default::default();
-        Absentees {
-            unstruck,
-            last_loss: Cell::new(Loss { known_at: now, age: None }),
-            watched,
-            longest_time,
-            changed,
-        }
+        let (unstruck, held, longest_time, changed) = Default::default();
+        let last_loss = Cell::new(Loss { known_at: now, age: None });
+        Absentees { unstruck, last_blind_loss: last_loss.clone(), last_loss, held, longest_time, changed }
     }
 
     /// Takes the earlier managers' word that they have lost no lease for `quiet_time`.
     pub fn inherit(&self, quiet_time: Duration) {
-        self.last_loss.update(|loss| Loss { age: loss.age.or(Some(quiet_time)), ..loss });
+        for loss in [&self.last_loss, &self.last_blind_loss] {
+            loss.update(|loss| Loss { age: loss.age.or(Some(quiet_time)), ..loss });
+        }
         self.note_sweep_time(quiet_time);
     }
 
@@ -75,16 +73,24 @@ impl Absentees {
         self.unstruck.borrow_mut().extract_if(lease.node..=lease.node, |_, it| *it <= lease).for_each(drop);
     }
 
-    fn note_loss(&self, now: Instant, may_have_pages_of: impl Fn(Ino) -> bool) {
-        let (loss, mut watched) =
-            (Loss { known_at: now, age: Some(Duration::ZERO) }, self.watched.borrow_mut());
-        watched.retain(|_, watch| watch.until > now);
-        watched
-            .iter_mut()
-            .filter(|(ino, _)| may_have_pages_of(**ino))
-            .for_each(|(_, watch)| watch.loss = loss);
-        self.last_loss.set(loss);
+    fn note_loss(&self, now: Instant, is_blind: bool) {
+        if now - self.last_loss.replace(Loss::at(now)).known_at >= SWEEP_TIME_MAX {
+            self.held.take();
+        }
+        if is_blind {
+            self.last_blind_loss.set(Loss::at(now));
+        }
         self.changed.notify();
+    }
+
+    /// For tokens of a lost lease, as they leave the table.
+    pub fn note_held(&self, files: impl IntoIterator<Item = Ino>) {
+        let (loss, mut held) = (self.last_loss.get(), self.held.borrow_mut());
+        held.extend(files.into_iter().map(|ino| (ino, loss.known_at)));
+        if held.len() > HELD_FILES_MAX {
+            held.clear();
+            self.last_blind_loss.set(loss);
+        }
     }
 
     fn note_sweep_time(&self, time: Duration) {
@@ -94,23 +100,27 @@ impl Absentees {
         }
     }
 
-    /// Who had the pages of a slow file before a writer came is not known, so this allows for any lease lost until then.
-    fn end_of_sweeps(&self, ino: Ino, time: Duration, now: Instant) -> Option<Instant> {
+    fn end_of_sweeps(&self, ino: Ino, time: Duration) -> Instant {
         self.note_sweep_time(time);
-        let mut watched = self.watched.borrow_mut();
-        let loss = watched.get(&ino).map_or(self.last_loss.get(), |watch| watch.loss);
-        let end = Some(loss.end_of_sweep(time)).filter(|&end| end > now)?;
-        watched.insert(ino, Watch { loss, until: end + WATCH_OUTLASTS_WAIT_BY });
-        Some(end)
+        let own = self.held.borrow().get(&ino).map(|&lost_at| lost_at + time);
+        self.last_blind_loss.get().end_of_sweep(time).max(own.unwrap_or_default())
     }
+}
+
+/// Whether its holder may have the file open, and so pages of it.
+pub(crate) fn may_cover_pages(token: &Token) -> bool {
+    matches!(token, Token::Inode(_) | Token::Map(_) | Token::Gate(_) | Token::Size(_))
+        || token.write_mode().is_some()
 }
 
 impl Manager {
     /// A recall has stopped waiting for this holder, whose tokens are still in the table.
-    pub(crate) fn note_expired(&self, lease: LeaseId) {
+    pub(crate) fn note_expired(&self, lease: LeaseId, recalled: &[Token]) {
         let mut unstruck = self.absentees.unstruck.borrow_mut();
         unstruck.entry(lease.node).and_modify(|it| *it = lease.max(*it)).or_insert(lease);
-        self.note_if_lost(lease);
+        if self.note_if_lost(lease) {
+            self.absentees.note_held(recalled.iter().filter(|it| may_cover_pages(it)).map(Token::ino));
+        }
     }
 
     /// Comes before the draft takes the node's lease off the roll, because `ended` has ended or a later one has begun.
@@ -121,16 +131,15 @@ impl Manager {
         }
     }
 
+    /// For a lease that has ended.
+    pub(crate) fn is_lost(&self, lease: LeaseId) -> bool {
+        !self.view.map().was_given_back(lease)
+    }
+
     fn note_if_lost(&self, lease: LeaseId) -> bool {
-        let holds = |token| self.tokens.borrow().is_held(token, lease);
-        let may_have_pages_of = |ino| {
-            holds(Token::Inode(ino))
-                || holds(Token::Map(ino))
-                || self.write_tokens.writers(ino).iter().any(|it| it.0 == lease)
-        };
-        let is_lost = !self.view.map().was_given_back(lease);
+        let is_lost = self.is_lost(lease);
         if is_lost {
-            self.absentees.note_loss(self.host().now(), may_have_pages_of);
+            self.absentees.note_loss(self.host().now(), !self.roll_called.get());
         }
         is_lost
     }
@@ -144,7 +153,14 @@ impl Manager {
     /// The roll must have been called.
     pub(crate) async fn end_of_sweeps(&self, ino: Ino) -> Option<Instant> {
         let time = self.tip(|state| state.sweep_time(ino)).await;
-        self.absentees.end_of_sweeps(ino, time, self.host().now())
+        if time.is_zero() {
+            return None;
+        }
+        // The tokens of a lease that has been struck off leave the table only in steps.
+        let holders = self.tokens.borrow().holders(&[Token::Inode(ino), Token::Map(ino), Token::Size(ino)]);
+        let has_lost_holder = holders.keys().any(|&it| self.view.has_expired(it) && self.is_lost(it));
+        self.absentees.note_held(has_lost_holder.then_some(ino));
+        Some(self.absentees.end_of_sweeps(ino, time)).filter(|&end| end > self.host().now())
     }
 
     /// Returns whether there were any.

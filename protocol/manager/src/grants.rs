@@ -119,11 +119,12 @@ impl Grants {
     }
 
     /// Forgets the grants to `ended` among the next few tokens after `after`. Returns where to go on, unless that was
-    /// the end of the table, and how many tokens it looked at.
+    /// the end of the table, and how many tokens it looked at. It has each that they held `note`d.
     pub fn release_some(
         &mut self,
         ended: &BTreeSet<LeaseId>,
         after: Option<Token>,
+        note: impl Fn(&Token),
     ) -> (Option<Token>, usize) {
         let numbers: FixedBitSet =
             ended.iter().filter_map(|lease| self.numbers.get(lease).copied()).collect();
@@ -132,7 +133,10 @@ impl Grants {
         let last = last.map(|(token, _)| token.clone());
         let visited = self.tokens.len().min(TOKENS_PER_SWEEP_STEP);
         let step = (start, last.clone().map_or(Bound::Unbounded, Bound::Included));
-        let has_no_other_holder = |_: &Token, granted: &mut Granted| {
+        let has_no_other_holder = |token: &Token, granted: &mut Granted| {
+            if !granted.holders.is_disjoint(&numbers) {
+                note(token);
+            }
             granted.holders.difference_with(&numbers);
             granted.holders.is_clear()
         };

@@ -91,3 +91,24 @@ fn the_death_of_a_machine_that_lacks_the_file_does_not_start_the_wait_again() {
 fn one_that_has_mapped_the_file_during_the_wait_is_waited_for_too() {
     assert!(save_beside_second_death(map) > SWEEP_TIME / 2 + SWEEP_TIME);
 }
+
+/// Returns how long a save takes that begins once another machine's lease has ended.
+fn save_after_death(prepare: impl FnOnce(&Workstation, Ino)) -> Duration {
+    let (world, ws, pack) = with_slow_file(5);
+    let [writer, .., other] = manager_and_others(&ws, pack).1[..] else { unreachable!() };
+    prepare(other, pack);
+    other.computer.pause();
+    world.run_for(LEASE_ENDS);
+    time_of(&world, || _ = writer.open_emptied(pack))
+}
+
+/// N700.
+#[test]
+fn no_save_waits_for_a_dead_machine_that_never_had_the_file() {
+    assert!(save_after_death(|other, _| look_beside(other)) < NO_WAIT);
+}
+
+#[test]
+fn a_holder_is_waited_for_after_its_tokens_have_left_the_table() {
+    assert!(LEASE_ENDS + save_after_death(map) > SWEEP_TIME);
+}
