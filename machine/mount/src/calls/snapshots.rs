@@ -25,7 +25,7 @@ impl Calls {
                 Reply::of(&entry_out(browser.lookup(id, &request.name()?, &identify(origin)).await?))
             }
             op::GETATTR => Reply::of(&AttrOut::from(AttrReply {
-                attr: browser.attr(id)?,
+                attr: browser.attr(id).await?,
                 timeout: Browser::ATTR_TIMEOUT,
             })),
             op::READLINK => Reply::data(browser.read(id, 0, u64::MAX).await?.into()),
