@@ -26,8 +26,8 @@ use crate::stops::{LOCK_TAKERS, RAISERS, REFRESHERS, TOUCHERS};
 const WAKING_TIME: Duration = Duration::from_micros(20);
 
 fn copy_of(inode: &Inode) -> Option<KernelCopy> {
-    let Attr { size, mode, uid, gid, atime, .. } = inode.attr.get();
-    Some(KernelCopy { size, mode, uid, gid, atime })
+    let Attr { kind, size, mode, uid, gid, atime, .. } = inode.attr.get();
+    Some(KernelCopy { is_directory: kind == larkfs_fs::Kind::Directory, size, mode, uid, gid, atime })
 }
 
 #[derive(Default)]

@@ -106,6 +106,17 @@ impl Vfs {
             == Some(true)
     }
 
+    /// Whether the kernel has it as a directory. Unlike [`Vfs::is_directory`], this holds for one that the table has dropped.
+    pub(crate) async fn has_directory(&self, vnode: Vnode) -> bool {
+        let is_unknown = self.vnodes.get(vnode, |it| it.kind).flatten().is_none();
+        if !is_unknown || self.vnodes.is_complete() || !self.kernel.expire(vnode) {
+            return self.is_directory(vnode);
+        }
+        // If the kernel is slow to say, the manager asks again.
+        let Ok(copy) = self.host.timeout(PATIENCE, self.kernel.peek(vnode)).await else { return true };
+        copy.is_some_and(|it| it.is_directory)
+    }
+
     /// True for a double too.
     pub(crate) fn is_any_directory(&self, found: Option<Vnode>) -> bool {
         found.and_then(|it| self.vnodes.get(it, |known| known.kind)?) == Some(Kind::Directory)

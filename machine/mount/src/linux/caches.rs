@@ -13,7 +13,9 @@ use std::sync::OnceLock;
 
 use larkfs_base::Timestamp;
 use larkfs_vfs::{KernelCopy, Name, Vnode};
-use rustix::fs::{Advice, AtFlags, Mode, OFlags, ResolveFlags, StatxFlags, chownat, fadvise, openat2, statx};
+use rustix::fs::{
+    Advice, AtFlags, FileType, Mode, OFlags, ResolveFlags, StatxFlags, chownat, fadvise, openat2, statx,
+};
 use rustix::param::page_size;
 use zerocopy::IntoBytes;
 
@@ -106,7 +108,8 @@ pub fn copy_of(vnode: Vnode, refreshes: bool) -> io::Result<KernelCopy> {
     let copy = stat(AtFlags::STATX_DONT_SYNC)?;
     let atime = Timestamp { seconds: copy.stx_atime.tv_sec, nanos: copy.stx_atime.tv_nsec };
     let (size, mode) = (copy.stx_size, copy.stx_mode & 0o7777);
-    Ok(KernelCopy { size, mode, uid: copy.stx_uid, gid: copy.stx_gid, atime })
+    let is_directory = FileType::from_raw_mode(copy.stx_mode.into()).is_dir();
+    Ok(KernelCopy { is_directory, size, mode, uid: copy.stx_uid, gid: copy.stx_gid, atime })
 }
 
 pub fn touch(vnode: Vnode) -> io::Result<()> {

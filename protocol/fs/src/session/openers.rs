@@ -6,8 +6,10 @@
 //! A file with a name is opened without asking only if its manager has said that the file is on this node's open
 //! list. To shorten that list, the manager takes back all those rights at once.
 
+use std::collections::BTreeSet;
 use std::time::Duration;
 
+use futures::{StreamExt, stream};
 use larkfs_base::Ino;
 use larkfs_meta::{Attr, Change, Found, ListOpen, Marking, Purpose, Query, WhichOpen};
 
@@ -17,6 +19,7 @@ use crate::files::{Activity, Open};
 
 /// How long an answer about open files waits to learn which files are being created here.
 const CREATION_WAIT: Duration = Duration::from_millis(500);
+const LOOKS_AT_ONCE: usize = 32;
 
 impl Session {
     /// Makes sure that a file which is counted as open was not deleted before that.
@@ -64,8 +67,11 @@ impl Session {
     }
 
     pub(super) async fn answer_which_open(self, WhichOpen(mut inos): WhichOpen) -> Vec<Ino> {
+        let look = async |ino| self.0.kernel.keeps_removed(ino).await.then_some(ino);
+        let looks = stream::iter(inos.clone()).map(look).buffer_unordered(LOOKS_AT_ONCE);
+        let kept: BTreeSet<Ino> = looks.filter_map(std::future::ready).collect().await;
         if self.knows_all_open_files().await {
-            inos.retain(|&ino| self.0.kernel.keeps_removed(ino) || self.0.files.is_open(ino));
+            inos.retain(|&ino| kept.contains(&ino) || self.0.files.is_open(ino));
         }
         inos
     }
