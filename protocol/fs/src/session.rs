@@ -123,6 +123,7 @@ struct State {
     kin: kin::Kin,
     /// Lets the dependents of one loss be sought at a time.
     judging: Budget,
+    unjudged: dependents::Unjudged,
     newer_files: dependents::NewerFiles,
     lineages: lineages::Lineages,
     looks: looks::Looks,
@@ -166,6 +167,7 @@ impl Session {
             evicting: Cell::new(false),
             unsure_files: RefCell::default(),
             judging: Budget::new(1),
+            unjudged: Default::default(),
             newer_files: Default::default(),
             looks_for_borrowers: Rounds::new(view.host()),
             displaced: RefCell::default(),

@@ -1,4 +1,4 @@
-//! N660, N661, N666, N669. A job has each kind of file open, at two sizes ten times apart. The costs are counted, not timed.
+//! N660, N661, N666, N669, N1061. A job has each kind of file open, at two sizes ten times apart. The costs are counted, not timed.
 
 use std::rc::Rc;
 use std::time::Duration;
@@ -215,34 +215,82 @@ fn recover(job: &Job) {
     job.check_files(true);
 }
 
+fn pause(job: &Job, meanwhile: impl FnOnce()) {
+    let here = job.here();
+    here.linux.set_node_state(NodeState::Paused);
+    here.computer.pause();
+    job.world.run_for(LEASE_ENDS);
+    meanwhile();
+    here.computer.resume();
+    here.linux.set_node_state(NodeState::Running);
+}
+
 #[test]
 fn a_pause_costs_no_more_for_each_of_ten_times_the_files() {
     assert_does_not_double(&KINDS, |job| {
-        let (before, here) = (job.cost_so_far(), job.here());
-        here.linux.set_node_state(NodeState::Paused);
-        here.computer.pause();
-        job.world.run_for(LEASE_ENDS);
-        here.computer.resume();
-        here.linux.set_node_state(NodeState::Running);
+        let before = job.cost_so_far();
+        pause(job, || ());
         recover(job);
         (before, job.files.len())
+    });
+}
+
+/// Returns the cost so far, of which the new process has had no work.
+fn crash(job: &mut Job) -> Cost {
+    let (here, errands) = (job.here(), job.cost_so_far().errands);
+    here.linux.set_node_state(NodeState::Dead);
+    here.computer.kill();
+    here.computer.restart();
+    let (linux, rpc) = (here.linux.clone(), here.computer.rpc());
+    let config = config(STORES, &job.stations[0].computer);
+    job.stations[STORES].node =
+        here.computer.run(async move { linux.start_node(&rpc, config).await.unwrap() });
+    Cost { work_micros: 0.0, errands }
+}
+
+#[test]
+fn a_crash_costs_no_more_for_each_of_ten_times_the_unsaved_files() {
+    assert_does_not_double(&[Kind::ReadByWriter, Kind::LockedByWriter], |job| {
+        let files = job.files.clone();
+        job.finish(job.here(), ARTIST, async move |_| {
+            // The first round gets the tokens, so that the second is over before anything is due to be saved.
+            for file in files.iter().chain(&files) {
+                file.write(0, vec![1]).await.unwrap();
+            }
+        });
+        let before = crash(job);
+        job.finish(job.here(), ARTIST + 1, async |it| save(&it, "log").await);
+        job.world.run_for(LEASE_ENDS);
+        let lost = job.here().computer.host().meters().count("client_writes_failed") as usize;
+        assert!(lost >= job.files.len() / 2, "only {lost} files were unsaved");
+        (before, job.files.len())
+    });
+}
+
+#[larkfs_bugs::open(N1062, "the cost has doubled")]
+#[test]
+fn a_save_costs_no_more_beside_ten_times_the_lost_locks() {
+    assert_does_not_double(&[Kind::Locked], |job| {
+        let count = job.files.len();
+        pause(job, || {
+            job.finish(&job.stations[0], 0, async move |it| {
+                for number in 0..count {
+                    open(&it, &format!("f{number}"), Kind::Locked).await.close().await.unwrap();
+                }
+            })
+        });
+        job.world.run_for(LEASE_ENDS);
+        by_bystander(save)(job)
     });
 }
 
 #[test]
 fn a_restart_costs_no_more_for_each_of_ten_times_the_files() {
     assert_does_not_double(&KINDS, |job| {
-        let (here, errands) = (job.here(), job.cost_so_far().errands);
-        let node = here.node.clone();
-        assert!(job.finish(here, 0, async move |_| node.save_all().await));
-        here.linux.set_node_state(NodeState::Dead);
-        here.computer.kill();
-        here.computer.restart();
-        let (linux, rpc) = (here.linux.clone(), here.computer.rpc());
-        let config = config(STORES, &job.stations[0].computer);
-        let node = job.finish(here, 0, async move |_| linux.start_node(&rpc, config).await.unwrap());
-        job.stations[STORES].node = node;
+        let node = job.here().node.clone();
+        assert!(job.finish(job.here(), 0, async move |_| node.save_all().await));
+        let before = crash(job);
         recover(job);
-        (Cost { work_micros: 0.0, errands }, job.files.len())
+        (before, job.files.len())
     });
 }

@@ -5,17 +5,20 @@
 //! [act](super::lineages) are concerned. To find those takes a look at the authors, and until then their users' locked files
 //! are in doubt: they are not committed, and their locks do not change.
 
+use std::any::Any;
 use std::cell::{Cell, RefCell};
+use std::collections::btree_map::Entry;
 use std::collections::{BTreeMap, BTreeSet};
 use std::rc::Rc;
 
 use futures::future::join_all;
 use larkfs_base::{Ino, ShardId};
+use larkfs_host::Work;
 use larkfs_meta::{LockOwner, Refusal};
 
 use super::{Look, Session};
 use crate::files::{Activity, File, Halt, Holding, OpenFile, Sharer, Sharing, User};
-use crate::{Access, Error, Lineage};
+use crate::{Access, Error, Handle, Lineage};
 
 type Suspect = (Rc<File>, LockOwner, Holding);
 
@@ -47,17 +50,31 @@ impl NewerFiles {
     }
 }
 
-/// A file whose writes are gone.
+/// Files whose writes are gone. A crash can cost thousands, so those of the same users are judged together if they come together.
 struct Loss {
-    ino: Ino,
+    inos: BTreeSet<Ino>,
     error: Error,
     authors: BTreeSet<User>,
-    /// Those who have opened it for writing.
+    /// Those who have opened them for writing.
     openers: BTreeSet<User>,
+    suspects: Vec<Suspect>,
+    /// Their files, each of which counts this among its unjudged losses.
+    locked: BTreeMap<Ino, Rc<File>>,
+    has_memory: bool,
+    /// All other locks.
+    others: Vec<Suspect>,
+    /// The read-only handles of each file, if they wait for the verdict.
+    readers: Vec<Vec<Rc<OpenFile>>>,
+    judging: Vec<Box<dyn Any>>,
 }
 
-fn shows_all_handles(lineage: &Lineage, ino: Ino) -> bool {
-    lineage.is_whole && !lineage.has_failed && !lineage.untold.contains(&ino)
+/// The losses that have yet to be judged, by their authors' users and by [how often](crate::files::OpenFiles::lock_changes)
+/// the locks had changed.
+#[derive(Default)]
+pub(super) struct Unjudged(RefCell<BTreeMap<(BTreeSet<u32>, u64), Vec<Loss>>>);
+
+fn shows_all_handles(lineage: &Lineage, inos: &BTreeSet<Ino>) -> bool {
+    lineage.is_whole && !lineage.has_failed && lineage.untold.is_disjoint(inos)
 }
 
 impl Session {
@@ -78,41 +95,62 @@ impl Session {
         }
         self.note_halts(file);
 
-        let (mut locked, mut suspects) = (Vec::new(), Vec::new());
-        for other in self.0.files.locked().into_iter().filter(|it| it.ino != file.ino) {
-            // Another user's lock counts only if the authors are known to act for it already.
-            let is_suspect =
-                |it: &Holding| it.user.is_among(authors) || self.any_acts_for(authors, &other, it);
-            let (locks, earlier) = (other.locks.borrow(), suspects.len());
-            suspects.extend(
-                locks
-                    .all()
-                    .filter(|it| is_suspect(it.1))
-                    .map(|(owner, it)| (other.clone(), owner, it.clone())),
-            );
-            drop(locks);
-            if suspects.len() > earlier {
-                other.locks.borrow_mut().unjudged_losses += 1;
-                self.note_change_of_locks(&other);
-                locked.push(other);
-            }
-        }
-        if locked.is_empty() {
+        let key = (BTreeSet::from_iter(authors.iter().map(|it| it.uid)), self.0.files.lock_changes());
+        let earlier = self.0.unjudged.0.borrow_mut().remove(&key);
+        let (has_judge, mut losses) = (earlier.is_some(), earlier.unwrap_or_default());
+        let place = losses.iter().position(|it| it.error == error);
+        let mut loss = place.map_or_else(|| self.begin_loss(error), |it| losses.swap_remove(it));
+        self.add_to_loss(&mut loss, file, authors);
+        losses.extend((!loss.suspects.is_empty()).then_some(loss));
+        if losses.is_empty() {
             return;
         }
+        self.0.unjudged.0.borrow_mut().insert(key.clone(), losses);
+        if !has_judge {
+            let session = self.clone();
+            self.host().spawn(async move {
+                let _turn = session.0.judging.take(1).await;
+                let losses = session.0.unjudged.0.borrow_mut().remove(&key);
+                for loss in losses.into_iter().flatten() {
+                    session.judge_loss(loss).await;
+                }
+            });
+        }
+    }
+
+    fn begin_loss(&self, error: Error) -> Loss {
+        let mut others = Vec::new();
+        for file in self.0.files.locked() {
+            others.extend(file.locks.borrow().all().map(|(owner, it)| (file.clone(), owner, it.clone())));
+        }
+        let (inos, authors, openers, suspects, locked, has_memory, readers, judging) = Default::default();
+        Loss { inos, error, authors, openers, suspects, locked, has_memory, others, readers, judging }
+    }
+
+    fn add_to_loss(&self, loss: &mut Loss, file: &File, authors: &BTreeSet<User>) {
+        // Another user's lock counts only if the authors are known to act for it already.
+        let is_suspect = |(other, _, it): &mut Suspect| {
+            other.ino != file.ino && (it.user.is_among(authors) || self.any_acts_for(authors, other, it))
+        };
+        self.host().charge(Work::Items(loss.others.len()));
+        for suspect in loss.others.extract_if(.., is_suspect) {
+            let other = &suspect.0;
+            if loss.locked.insert(other.ino, other.clone()).is_none() {
+                other.locks.borrow_mut().unjudged_losses += 1;
+                self.note_change_of_locks(other);
+                loss.has_memory |= other.is_shared_memory();
+            }
+            loss.suspects.push(suspect);
+        }
         let mut readers = self.0.files.handles_of(file);
-        let openers = readers.iter().filter(|it| it.access.can_write()).filter_map(|it| it.user).collect();
-        let has_memory = locked.iter().any(|it| it.is_shared_memory());
-        readers.retain(|it| has_memory && it.access == Access::Read);
+        loss.inos.insert(file.ino);
+        loss.authors.extend(authors);
+        loss.openers.extend(readers.iter().filter(|it| it.access.can_write()).filter_map(|it| it.user));
+        readers.retain(|it| loss.has_memory && it.access == Access::Read);
         readers.iter().for_each(|it| it.unjudged_losses.update(|count| count + 1));
-        let (session, loss) =
-            (self.clone(), Loss { ino: file.ino, error, authors: authors.clone(), openers });
-        let judging = self.0.files.file(file.ino).map(|it| it.begin(Activity::JudgingLoss));
-        self.host().spawn(async move {
-            let spoilt = session.judge_loss(&loss, locked, suspects).await;
-            drop(judging);
-            session.judge_readers(&readers, &spoilt).await;
-        });
+        loss.readers.extend((!readers.is_empty()).then_some(readers));
+        let judged = self.0.files.file(file.ino).filter(|_| !loss.suspects.is_empty());
+        loss.judging.extend(judged.map(|it| Box::new(it.begin(Activity::JudgingLoss)) as _));
     }
 
     /// LMDB's readers take no lock for a transaction. The spoilt memory would lead them to a version that is long outdated.
@@ -129,7 +167,7 @@ impl Session {
         for opened in readers {
             let is_its = |((_, user), lineage): (&(u32, User), &Option<Lineage>)| match lineage {
                 Some(it) if it.handles.contains(&opened.handle) => true,
-                Some(it) if shows_all_handles(it, file.ino) => false,
+                Some(it) if shows_all_handles(it, &[file.ino].into()) => false,
                 _ => opened.user.is_some_and(|it| it.counts_as(*user)),
             };
             if members.iter().zip(&looks).any(is_its) {
@@ -140,21 +178,16 @@ impl Session {
         file.changed.notify();
     }
 
-    /// Returns the shared memory that it has spoilt.
-    async fn judge_loss(
-        &self,
-        loss: &Loss,
-        locked: Vec<Rc<File>>,
-        mut suspects: Vec<Suspect>,
-    ) -> Vec<Rc<File>> {
-        // A crash can cost thousands of files, and one look at each author serves them all.
-        let _turn = self.0.judging.take(1).await;
-        let subjects = Vec::from_iter(suspects.iter().map(|(file, _, it)| (file.clone(), it.clone())));
+    async fn judge_loss(&self, mut loss: Loss) {
+        let subjects = Vec::from_iter(loss.suspects.iter().map(|(file, _, it)| (file.clone(), it.clone())));
         self.0.lineages.look_into(&(&loss.authors | &loss.openers), &subjects, Look::Recent).await;
-        suspects.retain(|(file, _, it)| self.any_acts_for(&loss.authors, file, it));
-        let follow = join_all(suspects.iter().map(|it| self.may_follow(it, loss))).await;
-        let mut spoilt = Vec::new();
-        for ((file, owner, _), follows) in suspects.into_iter().zip(follow) {
+        let (mut verdicts, mut keepers, mut spoilt) = (Vec::new(), BTreeMap::new(), Vec::new());
+        for suspect in std::mem::take(&mut loss.suspects) {
+            if self.any_acts_for(&loss.authors, &suspect.0, &suspect.2) {
+                verdicts.push((self.may_follow(&suspect, &loss, &mut keepers).await, suspect));
+            }
+        }
+        for (follows, (file, owner, _)) in verdicts {
             file.locks.borrow_mut().of_mut(owner).into_iter().for_each(|it| it.has_dropped_writes = true);
             if follows && file.is_shared_memory() {
                 self.spoil(&file);
@@ -163,30 +196,46 @@ impl Session {
                 self.halt(&file, owner, loss.error);
             }
         }
-        for file in locked {
+        for file in loss.locked.into_values() {
             file.locks.borrow_mut().unjudged_losses -= 1;
             self.note_change_of_locks(&file);
             file.changed.notify();
         }
-        spoilt
+        let (session, all_readers) = (self.clone(), loss.readers);
+        self.host().spawn(async move {
+            for readers in all_readers {
+                session.judge_readers(&readers, &spoilt).await;
+            }
+        });
     }
 
     /// An author that has ended counts for all the locks of its user. But it may have been just one thread, and it worked for
     /// this lock only if its file's opener may do so too, or a taker has that file. A mapping can be kept unseen.
-    async fn may_follow(&self, (file, _, holding): &Suspect, loss: &Loss) -> bool {
-        let lost = loss.ino;
+    /// `keepers` says that of the takers that have been looked at.
+    async fn may_follow(
+        &self,
+        (file, _, holding): &Suspect,
+        loss: &Loss,
+        keepers: &mut BTreeMap<u32, bool>,
+    ) -> bool {
         let is_sure = |&it: &User| match self.0.lineages.verdict(it, file, holding) {
             Some(acts) => acts,
             None => it.mapped.is_some() && it.counts_as(holding.user),
         };
-        let takers = BTreeSet::from_iter(holding.takers());
         if loss.authors.iter().any(is_sure) || self.any_acts_for(&loss.openers, file, holding) {
             return true;
         }
-        let looks = join_all(takers.into_iter().map(|pid| self.0.kernel.lineage(pid, vec![lost]))).await;
-        let handles = self.0.files.file(lost).map(|it| it.handles.borrow().clone()).unwrap_or_default();
-        let has_it = |it: &Lineage| !it.handles.is_disjoint(&handles);
-        looks.iter().any(|it| it.as_ref().is_none_or(|it| !shows_all_handles(it, lost) || has_it(it)))
+        let is_of_lost =
+            |&it: &Handle| self.0.files.opened(it).is_ok_and(|it| loss.inos.contains(&it.file().ino));
+        for taker in holding.takers() {
+            if let Entry::Vacant(unknown) = keepers.entry(taker) {
+                let lineage = self.0.kernel.lineage(taker, loss.inos.iter().copied().collect()).await;
+                unknown.insert(lineage.is_none_or(|it| {
+                    !shows_all_handles(&it, &loss.inos) || it.handles.iter().any(is_of_lost)
+                }));
+            }
+        }
+        holding.takers().any(|it| keepers[&it])
     }
 
     fn halt(&self, file: &File, owner: LockOwner, error: Error) {

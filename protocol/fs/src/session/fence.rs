@@ -112,11 +112,15 @@ impl Session {
     /// An unlock may be the only call that can still tell these users of a loss.
     pub fn fail_next_unlocks(&self, file: &File, users: &BTreeSet<User>) {
         for locked in self.0.files.locked() {
-            for holding in locked.locks.borrow_mut().all_mut() {
-                holding.has_dropped_writes |=
+            let mut has_changed = false;
+            for holding in locked.locks.borrow_mut().all_mut().filter(|it| !it.has_dropped_writes) {
+                holding.has_dropped_writes =
                     locked.ino == file.ino || self.any_acts_for(users, &locked, holding);
+                has_changed |= holding.has_dropped_writes;
             }
-            self.note_change_of_locks(&locked);
+            if has_changed {
+                self.note_change_of_locks(&locked);
+            }
         }
     }
 }
