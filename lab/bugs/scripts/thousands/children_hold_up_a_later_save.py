@@ -2,11 +2,13 @@
 
 Later a machine dies that has never opened that file. It shows if a third machine's save of one byte of it then takes
 over 5 s. With `control` the reader has no children. The nodes get two cores.
+N1063: with `reader` the machine that dies has opened the file, but has no children.
 """
 
 import os
 import signal
 import subprocess
+import sys
 import time
 from pathlib import Path
 
@@ -34,6 +36,8 @@ def case(cluster):
     spawn(read_beside_children, reader / "pack").join()
     # That machine gets a token in the file's shard, so that the next save there finds it dead.
     (doomed / "notes").read_bytes()
+    if "reader" in sys.argv:
+        os.close(os.open(doomed / "pack", os.O_RDONLY))
     os.killpg(cluster.processes[4].pid, signal.SIGKILL), cluster.processes[4].wait()
     (writer / "notes").write_bytes(b"m")
     began = time.monotonic()
