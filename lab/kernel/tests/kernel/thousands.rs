@@ -254,8 +254,10 @@ fn a_crash_costs_no_more_for_each_of_ten_times_the_unsaved_files() {
         let files = job.files.clone();
         job.finish(job.here(), ARTIST, async move |_| {
             // The first round gets the tokens, so that the second is over before anything is due to be saved.
-            for file in files.iter().chain(&files) {
-                file.write(0, vec![1]).await.unwrap();
+            for offset in 0..2 {
+                for file in &files {
+                    file.write(offset, vec![1]).await.unwrap();
+                }
             }
         });
         let before = crash(job);
