@@ -153,6 +153,7 @@ Its code has been deleted. These entries still say much about Linux.
 - [expiring-waits.md](expiring-waits.md): Each wait of the new mount that can run out, and what follows if it does.
 - [resizers-that-outlast-a-node.md](resizers-that-outlast-a-node.md): A stalled thread cleared a page after a restart. What a node waits for is now noted for its next process.
 - [inode-lock.md](inode-lock.md): Who waits for a file's inode lock, and four rules that end the circles which timers used to break.
+- [thousands-of-files.md](thousands-of-files.md): One job's thousands of files are kept in sets, worked on a few at a time, and saved in shared rounds.
 - [crowded-logs.md](crowded-logs.md): Hundreds of machines on one log share their commits and their notices.
 - [sigbus.md](sigbus.md): No program learns of a size before its kernel has it, and a truncation gives way to calls that are under way.
 - [turns-at-a-file.md](turns-at-a-file.md): A writer that is at work keeps its token from readers, so that a save in place costs one handover.

@@ -486,15 +486,17 @@ The *first audit of the code* is the [hostile reading of `d214d2e`](../open-bugs
 - [N890](N890-a-size-amid-an-append.md): A `stat` on the writer's machine shows a size within an append, as on a local disk.
 - [N607](N607-a-lost-holder-reads-new-attributes.md): A lost lock's holder read the next holder's extended attributes.
 - [N627, N628, N678, N679, N685](N627-N628-N678-N679-N685-a-read-ahead-outlives-close.md): A read ahead keeps a closed file in use.
-- [N631](N631-a-snapshots-directory-goes-stale.md): A directory of a snapshot gives `ESTALE` after a large listing.
-- [N660](N660-a-restart-beside-open-files.md): A restart beside 10,000 open files stalls the machine.
-- [N661](N661-an-exit-with-many-locks.md): An exit with 1,500 locks stalls the machine.
+- [N631](N631-a-snapshots-directory-goes-stale.md): A directory of a snapshot gave `ESTALE` after a large listing.
+- [N660](N660-a-restart-beside-open-files.md): A restart beside 10,000 open files stalled the machine.
+- [N661](N661-an-exit-with-many-locks.md): An exit with 1,500 locks stalled the machine.
 - [N662](N662-a-restart-fills-managers.md): One job's restart makes other machines take gigabytes.
 - [N663](N663-getcwd-stays-old.md): `getcwd` stayed old after a pause, if a `find` had passed.
-- [N664](N664-a-removed-directory-goes-stale.md): A removed working directory gives `ESTALE`, if a `find` has passed.
-- [N666](N666-a-pause-with-many-locks.md): After a pause with 5,000 locks, saves wait for a minute.
-- [N668](N668-a-restart-loses-a-lock.md): A restart gives 0, and has lost another user's lock.
-- [N669](N669-many-mappings-hang-a-machine.md): Stores in 7,000 mapped files and a pause hang the machine.
+- [N664](N664-a-removed-directory-goes-stale.md): A removed working directory gave `ESTALE`, if a `find` had passed.
+- [N666](N666-a-pause-with-many-locks.md): After a pause with 5,000 locks, saves waited for a minute.
+- [N668](N668-a-restart-loses-a-lock.md): A restart gave 0, and had lost another user's lock.
+- [N669](N669-many-mappings-hang-a-machine.md): Stores in 7,000 mapped files and a pause hung the machine.
+- [N1061](N1061-a-crash-with-thousands-of-unsaved-files.md): A crash with thousands of unsaved files hung the machine.
+- [N1060, N1062](N1060-N1062-calls-that-grow-with-a-job.md): An unlock costs more beside files that may be mapped, and any call beside lost locks.
 - [N692](N692-an-unlock-wakes-every-waiter.md): A contested lock passed five times a second.
 - [N693, N695, N452](N693-N695-N452-a-save-in-place-is-sliced.md): Readers cut a save in place into slices of 5 ms.
 - [N960](N960-guards-grew-without-end.md): Shared locks waited ever longer behind an exclusive waiter.
@@ -512,7 +514,7 @@ The *first audit of the code* is the [hostile reading of `d214d2e`](../open-bugs
 - [N694](N694-listing-a-busy-directory.md): Listing a busy directory was slow, and held its writers up.
 - [N696](N696-status-is-degraded-under-load.md): Status says `degraded` under plain load.
 - [N950, N953, N954, N961, N962](N950-N953-N954-N961-N962-what-turns-broke.md): What writers' turns broke before they were released.
-- [N700](N700-children-count-as-mappings.md): A reader's children hold up a later save.
+- [N700, N1063](N700-N1063-children-count-as-mappings.md): A reader's children held up a save after any death, and still do after a holder's.
 - [N702, N834](N702-N834-a-write-walked-all-handles.md): Each cached write walked all open handles.
 - [N730](N730-the-last-release-could-not-be-upgraded.md): The last release could not be upgraded.
 - [N811, N812, N831, N832, N833](N811-N812-N831-N832-N833-a-purge-harmed-bystanders.md): A purge harmed bystanders.
