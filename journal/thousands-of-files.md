@@ -28,4 +28,4 @@ Recalls and the keeper's sweep are not throttled, so no other machine's wait and
 
 ## Keeping it so
 `lab/kernel/tests/kernel/thousands.rs` opens five kinds of file, 200 and 2,000 of each. It counts the charged work and the errands of a bystander's calls, and of an exit, a pause, a restart and a crash for each file. It fails if either doubles, or if over 500 errands run at once.
-A walk that is not charged would escape it. Two costs still grow: [N1060 and N1062](bugs/N1060-N1062-calls-that-grow-with-a-job.md). Each gap in the requests' numbers also still walks the files that have a writer.
+With the bounds lifted, and a walk put back into `fsync` and into locking, the five that were run failed. A walk that is not charged would escape it. Two costs still grow: [N1060 and N1062](bugs/N1060-N1062-calls-that-grow-with-a-job.md). Each gap in the requests' numbers also still walks the files that have a writer.

@@ -10,4 +10,4 @@ Found by following a lead of the independent test of load and size, once N660 an
 
 **Cost.** Among losses that are judged together, one's author and another's opener can between them halt a lock that neither loss would have halted alone. That errs towards an error. A fenced file's pages may show its dropped writes for longer, while thousands are in line before it.
 
-**Tests.** `a_crash_costs_no_more_for_each_of_ten_times_the_unsaved_files`, and the case `crash_with_unsaved_files.py`, with RUNS1061 clean runs.
+**Tests.** `a_crash_costs_no_more_for_each_of_ten_times_the_unsaved_files`, and the case `crash_with_unsaved_files.py`, with five clean runs.

@@ -12,4 +12,4 @@ Two other cures were considered, and not built. An entry for each id until its `
 
 **Cost.** A call on an inode whose attributes have been evicted asks its manager once. An id from before a restart passes for another family's with a chance of one in 2^43 for each family in the table, where it was one in 2^63 for each inode.
 
-**Tests.** `an_id_lasts_until_it_is_forgotten_however_many_follow`, and the case `snapshot_directory_goes_stale.py`, with RUNS631 clean runs.
+**Tests.** `an_id_lasts_until_it_is_forgotten_however_many_follow`, and the case `snapshot_directory_goes_stale.py`, with five clean runs.

@@ -16,6 +16,7 @@ An inherited file that nobody writes gets no committer, and one task follows all
 | 60,000 | 9.9 s | 33 s | 886 MiB |
 
 Each is one run of a debug build, on six cores of a host whose load was 100 to 300. The command waits for the new keeper, which comes once every file has been settled.
-The profile at 45,000 is flat, with no function over 3%. The time is that of about five settlings for each file. At 60,000 the node lost its lease once, and no lock. At 45,000 it took 1.3 s from joining to serving, most of which is probably the one step that inherits the notes.
+In the five runs of the case, which shared those cores with other tests, another user waited 1.4 to 2.7 s.
+The profile at 45,000 is flat, with no function of the node over 3%. The time is that of about five settlings for each file. At 60,000 the node lost its lease once, and no lock. At 45,000 it took 1.3 s from joining to serving, most of which is probably the one step that inherits the notes.
 
-**Tests.** `a_restart_costs_no_more_for_each_of_ten_times_the_files` in the model of Linux, and the two cases of `restart_beside_open_files.py`, with RUNS660 clean runs each.
+**Tests.** `a_restart_costs_no_more_for_each_of_ten_times_the_files` in the model of Linux, and the two cases of `restart_beside_open_files.py`, with five clean runs each.

@@ -20,4 +20,4 @@ The same walk was in each lock (`await_true_sizes`), in an `fsync` with no write
 
 **What remains** is [N1060](N1060-N1062-calls-that-grow-with-a-job.md): one round still asks the kernel about every file that may be mapped.
 
-**Tests.** `an_exit_costs_no_more_for_each_of_ten_times_the_locks`, and the tests of a bystander's save and lock beside it. The two cases of `exit_with_many_locks.py` have had RUNS661 clean runs each.
+**Tests.** `an_exit_costs_no_more_for_each_of_ten_times_the_locks`, and the tests of a bystander's save and lock beside it. The two cases of `exit_with_many_locks.py` have had five clean runs each.

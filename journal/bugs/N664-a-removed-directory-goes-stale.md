@@ -11,4 +11,4 @@ To keep whatever the kernel has would have been simpler, but a deleted file woul
 
 **Cost.** One system call for each such orphan, and one errand for each that the kernel has.
 
-**Test.** The case `removed_directory_after_a_find.py`, with RUNS664 clean runs.
+**Test.** The case `removed_directory_after_a_find.py`, with five clean runs.

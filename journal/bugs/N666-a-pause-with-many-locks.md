@@ -11,4 +11,4 @@ Each user's locks are asked for 256 at a time, in a line of their own, so one jo
 
 **Cost.** A user's last lock is asked for later than when all went at once, by one round trip for each 256. A rival can take it in that time.
 
-**Tests.** `a_pause_costs_no_more_for_each_of_ten_times_the_files`, which counts looks among the errands. The case `pause_with_many_locks.py` has had RUNS666 clean runs.
+**Tests.** `a_pause_costs_no_more_for_each_of_ten_times_the_files`, which counts looks among the errands. The case `pause_with_many_locks.py` has had five clean runs.

@@ -15,4 +15,4 @@ A level 8 node does not tell its count. The command then goes by whether the new
 
 **Cost.** Two more changes of the map for each restart, and a petition every 2 s. The command gives 3 if a lock is still in doubt after a minute.
 
-**Tests.** `a_node_keeps_its_locks_if_it_loses_its_lease_late_in_the_saving_before_a_restart`. The case `restart_loses_a_lock.py` has had RUNS668 clean runs. With `stalled` it stops the old process for longer than a reservation lasts, and demands status 2.
+**Tests.** `a_node_keeps_its_locks_if_it_loses_its_lease_late_in_the_saving_before_a_restart`. The case `restart_loses_a_lock.py` has had five clean runs. With `stalled` it stops the old process for longer than a reservation lasts, and demands status 2.

@@ -15,4 +15,4 @@ Other machines see such a file as [B9](B9-refusals-where-nothing-was-lost.md) de
 
 **What remains.** While the node is away, its keeper hides each such file's last dirty page with three threads, up to 12,288. That is as designed ([dirty-pages.md](../dirty-pages.md)).
 
-**Tests.** The pause and the restart in `thousands.rs`, which allow 500 errands at once, and `drops_that_wait_for_write_backs_leave_room_for_prompt_errands`. Of `many_mappings_hang_a_node.py`, the stop has had RUNS669 clean runs. PAUSE669
+**Tests.** The pause and the restart in `thousands.rs`, which allow 500 errands at once, and `drops_that_wait_for_write_backs_leave_room_for_prompt_errands`. Of `many_mappings_hang_a_node.py`, the stop has had five clean runs. So has the pause, with all its processes held to 8,000 threads, so that the keeper was refused some. Another user then waited 5 to 7.6 s, of which 4 s were the pause.

@@ -16,4 +16,4 @@ A loss from before the roll has been called still counts for every file, and so 
 A process's `stat` says whether it has run `exec`, but reading that holds its memory, as `maps` does ([sweep-times.md](../sweep-times.md)). And such a child can still map a descriptor that it has inherited.
 The time could be lowered whenever a writer has recalled all holders. But each node remembers what it has announced, so that needs a change of the protocol. It was not built.
 
-**Tests.** `no_save_waits_for_a_dead_machine_that_never_had_the_file` and `a_holder_is_waited_for_after_its_tokens_have_left_the_table`. The case `children_hold_up_a_later_save.py` has had RUNS700 clean runs, and shows N1063 with `reader`.
+**Tests.** `no_save_waits_for_a_dead_machine_that_never_had_the_file` and `a_holder_is_waited_for_after_its_tokens_have_left_the_table`. The case `children_hold_up_a_later_save.py` has had five clean runs, and shows N1063 with `reader`.
