@@ -68,10 +68,12 @@ struct Loss {
     judging: Vec<Box<dyn Any>>,
 }
 
-/// The losses that have yet to be judged, by their authors' users and by [how often](crate::files::OpenFiles::lock_changes)
-/// the locks had changed.
+/// The users of a loss's authors, and [how often](crate::files::OpenFiles::lock_changes) the locks had changed by then.
+type Occasion = (BTreeSet<u32>, u64);
+
+/// The losses that have yet to be judged.
 #[derive(Default)]
-pub(super) struct Unjudged(RefCell<BTreeMap<(BTreeSet<u32>, u64), Vec<Loss>>>);
+pub(super) struct Unjudged(RefCell<BTreeMap<Occasion, Vec<Loss>>>);
 
 fn shows_all_handles(lineage: &Lineage, inos: &BTreeSet<Ino>) -> bool {
     lineage.is_whole && !lineage.has_failed && lineage.untold.is_disjoint(inos)
