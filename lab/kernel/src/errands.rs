@@ -16,7 +16,7 @@ use larkfs_vfs::{
 };
 
 use crate::files::File;
-use crate::inodes::Inode;
+use crate::inodes::{Inode, RAISERS_MAX};
 use crate::linux::{Linux, Thread};
 use crate::names::Trust;
 use crate::pages::{PAGE_BYTES, Page};
@@ -172,12 +172,17 @@ impl Kernel for Linux {
         self.run(ErrandId::OTHER, async move |thread| {
             thread.linux.stops.take_step(RAISERS).await;
             if let Some(inode) = thread.linux.inode(vnode) {
+                let _thread = inode.raisers.take(1).await;
                 if inode.size() < size {
                     thread.linux.note_written(&inode, size);
                 }
                 inode.pages.lock((size - 1) / PAGE_BYTES).await;
             }
         })
+    }
+
+    fn can_raise_size(&self, vnode: Vnode) -> bool {
+        self.inode(vnode).is_none_or(|it| it.raisers.in_use() < RAISERS_MAX)
     }
 
     fn evict(&self, vnode: Vnode, bytes: Range<u64>) -> Finished<bool> {

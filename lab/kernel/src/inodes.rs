@@ -40,12 +40,16 @@ impl RwLock {
     }
 }
 
+/// As many threads as the mount has for raising one file's size.
+pub(crate) const RAISERS_MAX: usize = 16;
+
 pub(crate) struct Inode {
     pub vnode: Vnode,
     pub attr: Cell<Attr>,
     pub lock: RwLock,
     pub pages: PageCache,
     pub names: Names,
+    pub raisers: larkfs_host::Budget,
     /// A call is changing the size, so no other call's answer is kept.
     pub is_resizing: Cell<bool>,
     /// A change here has outdated the size or the times, which only some calls need.
@@ -67,6 +71,7 @@ impl Inode {
             lock: RwLock::default(),
             pages: PageCache::default(),
             names: Names::default(),
+            raisers: larkfs_host::Budget::new(RAISERS_MAX),
             is_resizing: Cell::new(false),
             is_partly_expired: Cell::new(false),
             lacks_capabilities: Cell::new(false),

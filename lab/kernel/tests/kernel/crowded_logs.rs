@@ -337,3 +337,19 @@ fn no_save_stops_waiting_for_a_kernel_whose_append_stands_in_line() {
     crowd.finish(&jobs);
     assert_eq!(total(&crowd.stations, &["mount_growths_barred"]), 0);
 }
+
+/// N1044. Each notice that raises a follower's size then waits for the last page, whose fill waits behind the appenders.
+#[test]
+fn a_fill_that_has_waited_through_many_growths_is_answered() {
+    for seed in 0..2 {
+        let crowd = Crowd::new(40, seed);
+        let machines = STORES..crowd.stations.len();
+        let followers = Vec::from_iter(machines.clone().step_by(3).map(|it| crowd.begin_following(it)));
+        crowd.finish(&Vec::from_iter(machines.map(|it| crowd.begin(it, Habit::Syncs, 10))));
+        crowd.is_over.set(true);
+        assert!(crowd.world.run_until(CALL_TIME_MAX, || followers.iter().all(Outcome::is_ready)));
+        let longest = crowd.calls.borrow().iter().map(|it| it.took).max();
+        assert!(longest < Some(CALL_TIME_MAX), "an append took {longest:?}");
+        crowd.check_log(&crowd.stations[0], Duration::ZERO);
+    }
+}

@@ -123,6 +123,10 @@ impl Errands {
         result.map(|outcome| outcome.expect("every job is run")).boxed_local()
     }
 
+    pub(super) fn is_full(&self, line: Line) -> bool {
+        self.state().jobs.is_full(line)
+    }
+
     pub(super) fn moves_of(&self, line: Line) -> u64 {
         self.state().jobs.moves_of(line)
     }

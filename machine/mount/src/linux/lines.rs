@@ -69,6 +69,10 @@ impl<T> Lines<T> {
         }
     }
 
+    pub fn is_full(&self, line: Line) -> bool {
+        self.lines.get(&line).is_some_and(|&(admitted, ..)| admitted >= ALIKE_AT_ONCE_MAX)
+    }
+
     /// Grows whenever those who wait in the line come nearer to their turn.
     pub fn moves_of(&self, line: Line) -> u64 {
         self.lines.get(&line).map_or(0, |&(.., moves)| moves)
