@@ -1,4 +1,4 @@
-"""N1042: a job has two files open. Another machine moves one out of a tree that is over its quota, and the other into it.
+"""N1042: another machine moves one open file out of a tree that is over its quota, and a second into it.
 
 It shows if the first then gives EDQUOT, or the second does not. With `control`, the job's own machine moves them.
 """
