@@ -26,6 +26,8 @@ pub struct Peer {
     shunned_until: Instant,
     /// When a save last gave up a stripe for which only this store had not answered.
     pub held_up_at: Instant,
+    /// When it last stored a fragment for which a save would have given up waiting.
+    pub stored_late_at: Option<Instant>,
     /// Smoothed: how many doublings its puts take longer than the others of their stripes.
     lateness: f64,
     timed_at: Instant,
@@ -72,6 +74,11 @@ impl Peer {
     /// How likely it is to be loading files still.
     pub fn loading(&self, now: Instant) -> f64 {
         self.loading_at.map_or(0.0, |at| (1.0 - (now - at).div_duration_f64(LOADING_MEMORY)).max(0.0))
+    }
+
+    /// Whether it has lately shown that its late answers do come.
+    pub fn is_merely_slow(&self, now: Instant) -> bool {
+        self.stored_late_at.is_some_and(|at| now - at < LATENESS_MEMORY)
     }
 
     pub fn is_shunned(&self, now: Instant) -> bool {

@@ -128,34 +128,38 @@ fn so_does_a_save_beside_a_store_that_is_down() {
 
 /// K7. The disks are nearly full, and a narrower stripe would take too much of them.
 #[test]
-fn a_save_waits_for_a_slow_store_that_it_cannot_go_round() {
+fn a_save_that_leaves_a_slow_stores_fragment_on_its_way_counts_it_as_missing_at_once() {
     let mut rig = Rig::new(5, 0, |_| 8 * MIB);
     // The writer keeps no fragment for others.
     rig.edit(|map| map.members.get_mut(&id(0)).unwrap().standing = larkfs_map::Standing::Draining);
     rig.nodes[2].computer.set_disk_latency(Duration::from_millis(900));
-    while let Ok(segment) = rig.try_save(256 * KIB) {
-        let is_stored = |fragment| rig.nodes.iter().any(|node| node.store.has(fragment));
-        assert!(Fragment::all_of(segment).all(is_stored), "a fragment is on no disk");
-    }
-    assert!(rig.nodes[0].view.host().meters().read().counters["log_waits_for_slow_stores"] > 0);
-}
-
-/// K7. Status goes by that count.
-#[test]
-fn a_save_that_leaves_out_a_store_that_is_down_is_counted_as_short() {
-    let mut rig = Rig::new(5, 0, |_| 8 * MIB);
-    rig.edit(|map| map.members.get_mut(&id(0)).unwrap().standing = larkfs_map::Standing::Draining);
-    rig.switch_off(2);
     let mut short_saves = 0;
     while let Ok(segment) = rig.try_save(256 * KIB) {
-        if rig.sound_fragments(segment) < segment.layout.fragments() {
+        if !Fragment::all_of(segment).all(|it| rig.nodes.iter().any(|node| node.store.has(it))) {
             short_saves += 1;
-            assert!(
-                rig.nodes[0].view.host().meters().read().counters["log_stripes_saved_short"] >= short_saves
-            );
+            assert!(rig.nodes[0].view.report().fragments_missing > 0, "status would say `ok`");
         }
     }
     assert!(short_saves > 0);
+}
+
+/// J4. Until its first late answer, it cannot be told from a store whose disk has hung.
+#[test]
+fn a_save_waits_for_a_slow_store_that_it_cannot_go_round() {
+    let latency = Duration::from_millis(900);
+    let mut rig = Rig::new(5, 0, |_| 32 * MIB);
+    rig.edit(|map| map.members.get_mut(&id(0)).unwrap().standing = larkfs_map::Standing::Draining);
+    rig.nodes[2].computer.set_disk_latency(latency);
+    let mut has_answered = false;
+    while let Ok(segment) = rig.try_save(256 * KIB) {
+        let is_whole = || Fragment::all_of(segment).all(|it| rig.nodes.iter().any(|node| node.store.has(it)));
+        if !is_whole() {
+            assert!(!has_answered, "a fragment is on no disk");
+            rig.world.run_for(latency * 4);
+            has_answered = true;
+        }
+    }
+    assert!(rig.nodes[0].view.host().meters().read().counters["log_waits_for_slow_stores"] > 0);
 }
 
 /// What the hung disk of one store adds to a save of 32 MiB by another, whose link carries so many bits a second.
