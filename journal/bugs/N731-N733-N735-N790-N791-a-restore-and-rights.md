@@ -30,7 +30,7 @@ The report proposed to narrow the rights first and then restore in place. That d
 - A linked file whose attributes differ costs a copy if it has a newer name, and a search of all names if its names have changed without growing in number ([N78](N78-restore-overwrites-a-newer-link.md)).
 
 ## What is left
-Rights that were widened and narrowed again leave no trace, so a descriptor from that time reads the old contents, as it would any later save. The directories above the restored path are not compared. Both are the open bug N793, which `restore_misses_wider_rights.py` shows. These cures were weighed, and none has been built:
+Rights that were widened and narrowed again leave no trace, so a descriptor from that time reads the old contents, as it would any later save. The directories above the restored path are not compared. Both were [N793](N793-N1123-a-restore-missed-wider-rights.md), which the first two of these cures have since fixed. They were left at first for their cost:
 - To refuse if a directory above may show more than it did. A restore cannot put those rights back, so adding one artist to a show's ACL would block every restore in that show.
 - To copy a file whose rights have changed at all since the snapshot. One `chmod` would then part a log or a lock from its programs, which was [N110](N110-a-restore-strands-a-lock-and-its-saves.md).
 - To refuse such a file while any machine has it open. That covers only the descriptor, and only if a machine that is away counts too.

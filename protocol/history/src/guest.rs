@@ -88,6 +88,8 @@ impl Guest {
             Request::HasNewName(snapshot, ino)
             | Request::HasLostData(snapshot, ino)
             | Request::SuspectsLoss(snapshot, ino) => self.check_reached(*snapshot, *ino).await?,
+            // It learns only whether its restore is refused, and has no other use for the old directory.
+            Request::IsWayWider { present, .. } => self.check_reached(Epoch::END, *present).await?,
             Request::Revive(revive) => {
                 revive.caller = Some(self.caller.clone());
                 self.check(Epoch::END, revive.dir, SEARCH).await?;

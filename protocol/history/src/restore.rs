@@ -24,6 +24,8 @@ use crate::{Error, History, Request, Result, Trail, child_path, walk};
 const REVIVALS_AT_ONCE_MAX: usize = 8;
 /// A read-only directory that has been made again has this while it is filled.
 const OWNER_MAY_WRITE: u16 = 0o200;
+const WAY_IS_WIDER: &str = "the directories above it may be open to more users than they were, who would see its old \
+                            contents: put their rights back first, or copy it from .snapshot";
 
 /// What became of one name.
 #[derive(Debug, Clone, PartialEq)]
@@ -152,6 +154,20 @@ impl History {
         Ok(self.locate(snapshot, trail).await?.map(|old| Case { name, old, present }))
     }
 
+    /// Whether the directories above the path may let somebody reach what would come back there, who could not reach it then.
+    /// Those that are missing will get their old rights.
+    async fn is_way_wider(&self, snapshot: Epoch, trail: &Trail) -> Result<bool> {
+        let (old, way) = self.locate_with_way(snapshot, trail).await?.ok_or(Refusal::NotFound)?;
+        let is_private = old.attr.mode & 0o077 == 0;
+        if trail.names.is_empty() || is_private {
+            return Ok(false);
+        }
+        let missing = trail.names.len().saturating_sub(trail.entries.len());
+        let old = way.iter().rev().nth(missing).map_or(old.attr.parent, |it| it.ino);
+        let present = trail.entries[trail.names.len() - 1 - missing].ino;
+        self.is_true(Request::IsWayWider { snapshot, old, present }).await
+    }
+
     async fn cases_in(&self, snapshot: Epoch, old_dir: Ino, new_dir: Option<Ino>) -> Result<Vec<Case>> {
         let entries = self.list(snapshot, old_dir).await?;
         let today = match new_dir.filter(|_| !entries.is_empty()) {
@@ -179,6 +195,11 @@ impl<'a, M: Mount> Restore<'a, M> {
     pub async fn run(&self, mut trail: Trail) -> Result<()> {
         let top = self.history.case_of(self.snapshot, &trail).await?.ok_or(Refusal::NotFound)?;
         let depth = trail.names.len().saturating_sub(1);
+        let is_needed = top.is_directory() || top.remedy() != Remedy::None;
+        if is_needed && self.history.is_way_wider(self.snapshot, &trail).await? {
+            self.mount.report(&trail.path(), Outcome::Failed(WAY_IS_WIDER.into()));
+            return Ok(());
+        }
         while trail.entries.len() <= depth {
             let missing = trail.prefix(trail.entries.len());
             let case = self.history.case_of(self.snapshot, &missing).await?.ok_or(Refusal::NotFound)?;

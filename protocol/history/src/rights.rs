@@ -86,6 +86,31 @@ impl History {
         Err(Refusal::Denied.into())
     }
 
+    /// See [`Request::IsWayWider`](crate::Request::IsWayWider). Each directory that kept anybody out needs one today that
+    /// shows no more.
+    pub(crate) async fn compare_ways(&self, snapshot: Epoch, old: Ino, present: Ino) -> Result<bool> {
+        let mut guards = self.way_into(snapshot, old).await?;
+        guards.retain(|it| !it.lets_everybody(SEARCH << 3 | SEARCH));
+        if guards.is_empty() {
+            return Ok(false);
+        }
+        let way = self.way_into(Epoch::END, present).await?;
+        Ok(guards.iter().any(|guard| way.iter().all(|it| it.may_show_more_than(guard))))
+    }
+
+    /// `dir`, and the directories above it.
+    async fn way_into(&self, snapshot: Epoch, mut dir: Ino) -> Result<Vec<Version>> {
+        let mut way = BTreeMap::new();
+        while !way.contains_key(&Ino::ROOT) {
+            let version = self.version(snapshot, dir).await?.ok_or(Refusal::Stale)?;
+            let parent = version.attr.parent;
+            if way.insert(std::mem::replace(&mut dir, parent), version).is_some() {
+                return Err(Error::Inconsistent);
+            }
+        }
+        Ok(way.into_values().collect())
+    }
+
     /// Of an inode that the snapshot has, together with the snapshot in which it is found.
     ///
     /// A deleted file has a parent if it was moved after that snapshot. A move into a directory that is not known any more

@@ -97,6 +97,12 @@ pub enum Request {
     SuspectsLoss(Epoch, Ino),
     /// The node sets its stamp.
     Revert(Revert),
+    /// Whether the way into `present` may be open today to somebody who had none into `old`.
+    IsWayWider {
+        snapshot: Epoch,
+        old: Ino,
+        present: Ino,
+    },
 }
 
 #[derive(Debug, Clone, Serialize, Deserialize)]
@@ -193,6 +199,11 @@ impl Node {
                 let node = self.clone();
                 let history = History::new(move |request| node.clone().answer(request));
                 Answer::Truth(history.search_for_new_name(snapshot, ino).await?)
+            }
+            Request::IsWayWider { snapshot, old, present } => {
+                let node = self.clone();
+                let history = History::new(move |request| node.clone().answer(request));
+                Answer::Truth(history.compare_ways(snapshot, old, present).await?)
             }
             Request::HasLostData(snapshot, ino) => Answer::Truth(self.has_lost_data(snapshot, ino).await?),
             Request::SuspectsLoss(snapshot, ino) => {

@@ -55,12 +55,23 @@ impl History {
     /// What the snapshot has at the path. Failing that, one of the path's directories may have been moved since, so the
     /// rest is followed from each of those.
     pub async fn locate(&self, snapshot: Epoch, trail: &Trail) -> Result<Option<Version>> {
-        let follow_from = async |depth: usize, dir| {
+        Ok(self.locate_with_way(snapshot, trail).await?.map(|(version, _)| version))
+    }
+
+    /// The same, and the directories through which it was found, the nearest last.
+    pub(crate) async fn locate_with_way(
+        &self,
+        snapshot: Epoch,
+        trail: &Trail,
+    ) -> Result<Option<(Version, Vec<Entry>)>> {
+        let follow_from = async |depth: usize, dir| -> Result<_> {
             if self.version(snapshot, dir).await?.is_none() {
                 return Ok(None);
             }
-            match self.follow(snapshot, dir, &trail.names[depth..]).await?.get(trail.names.len() - depth) {
-                Some(found) => self.version(snapshot, found.ino).await,
+            let mut way = self.follow(snapshot, dir, &trail.names[depth..]).await?;
+            let is_whole = way.len() > trail.names.len() - depth;
+            match way.pop().filter(|_| is_whole) {
+                Some(found) => Ok(self.version(snapshot, found.ino).await?.map(|it| (it, way))),
                 None => Ok(None),
             }
         };

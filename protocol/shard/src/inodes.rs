@@ -384,7 +384,9 @@ impl Draft<'_> {
         if attr.kind == Kind::File && (set.size == Some(0) || set.is_touch) {
             self.forget_losses(ino);
         }
-        if set.mode.is_some() || set.uid.is_some() || set.gid.is_some() {
+        let rights = (attr.mode, attr.uid, attr.gid);
+        let mode = set.mode.map_or(attr.mode, |mode| mode & MODE_BITS);
+        if (mode, set.uid.unwrap_or(attr.uid), set.gid.unwrap_or(attr.gid)) != rights {
             self.note_new_rights(&mut attr);
         }
         if let Some(size) = set.size
@@ -437,16 +439,16 @@ impl Draft<'_> {
             (false, _) if value.is_none() && !is_acl => return Err(Refusal::NoXattr),
             _ => {}
         }
-        if is_acl {
-            self.note_new_rights(&mut attr);
-        }
         self.effects.adds_metadata = value.is_some();
-        let mut value = value.cloned();
+        let (mut value, old_mode) = (value.cloned(), attr.mode);
         if let Some(acl) = value.as_deref().filter(|_| is_acl).map(Acl::parse).transpose()?
             && name == ACCESS_ACL
         {
             attr.mode = acl.over_mode(attr.mode);
             value = value.filter(|_| acl.says_more_than_mode());
+        }
+        if is_acl && (attr.mode, value.as_ref()) != (old_mode, xattrs.get(name)) {
+            self.note_new_rights(&mut attr);
         }
         match value {
             Some(value) => xattrs.insert(name.clone(), value),

@@ -44,7 +44,7 @@ impl State<'_> {
 
 impl Draft<'_> {
     /// Returns whether it is done. It fails with [`Refusal::Overtaken`] if the contents have otherwise changed since the
-    /// file had its `version`, and with [`Refusal::Changed`] if that would [show them to more](Version::may_show_more_than).
+    /// file had its `version`, and with [`Refusal::Changed`] if that would [show them to more](Version::may_have_shown_more_than).
     /// The file must have nothing [pending](crate::State::has_pending).
     pub fn revert(&mut self, reversion: &Reversion) -> Result<bool, Refusal> {
         let (&Reversion { snapshot, ino, version, .. }, caller) = (reversion, reversion.caller.as_ref());
@@ -55,7 +55,7 @@ impl Draft<'_> {
         check_is_file(&attr)?;
         let present = Version { attr, xattrs: self.state().xattrs(ino) };
         caller.map_or(Ok(()), |caller| present.check_access(caller, 0o2))?;
-        if !self.state().has_begun(reversion) && present.may_show_more_than(&old_version) {
+        if !self.state().has_begun(reversion) && present.may_have_shown_more_than(&old_version) {
             return Err(Refusal::Changed);
         }
         let mut reached = match self.state().reverted_to(ino, snapshot) {
