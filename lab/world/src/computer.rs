@@ -81,6 +81,13 @@ impl Hardware {
     }
 }
 
+/// A virtual machine's memory, clock and disk, as its snapshot has them.
+pub struct Suspended {
+    process: Rc<Process>,
+    reading: Instant,
+    put_disk_back: Box<dyn FnOnce()>,
+}
+
 /// A handle, which outlives the processes that run on it.
 #[derive(Clone)]
 pub struct Computer {
@@ -244,6 +251,28 @@ impl Computer {
             self.hardware.poll(&self.core);
         }
         waiting.into_iter().for_each(|input| self.hardware.input(&self.core, boot, input));
+    }
+
+    /// Takes a snapshot with the memory. A process cannot be copied, so only a [new one](Self::restart) can go on meanwhile.
+    /// It must have been paused for long enough that its jobs have ended.
+    pub fn suspend(&self) -> Suspended {
+        let hardware = &self.hardware;
+        let process = hardware.process.take().expect("a process runs here");
+        let reading = hardware.clock.get().read(self.core.now());
+        Suspended { process, reading, put_disk_back: Box::new(hardware.disk.branch()) }
+    }
+
+    /// Whatever runs here vanishes without a word, and the snapshot goes on.
+    pub fn roll_back(&self, Suspended { process, reading, put_disk_back }: Suspended) {
+        let hardware = &self.hardware;
+        hardware.end_process();
+        put_disk_back();
+        self.adjust_clock(|clock| clock.set(self.core.now(), reading));
+        hardware.powered.set(true);
+        hardware.boot.set(process.boot);
+        process.alarm.take();
+        hardware.process.replace(Some(process));
+        self.resume();
     }
 
     /// How much faster than true time its clock runs; negative for slower.

@@ -257,6 +257,20 @@ impl SimulatedDisk {
         state.bad_sectors.clear();
     }
 
+    /// Leaves the files that are open to a suspended process, and goes on with a copy.
+    pub(crate) fn branch(&self) -> impl FnOnce() + use<> {
+        let (disk, state) = (self.clone(), lock(&self.state));
+        let then =
+            (state.names.clone(), state.durable_names.clone(), state.unsynced_names.clone(), state.mount);
+        drop(state);
+        self.restore(&self.copy());
+        move || {
+            let state = &mut *lock(&disk.state);
+            (state.names, state.durable_names, state.unsynced_names, state.mount) = then;
+            disk.lost_power.store(false, Ordering::Relaxed);
+        }
+    }
+
     pub fn wipe(&self) {
         self.restore(&DiskImage::default());
     }

@@ -32,7 +32,7 @@ mod sickness;
 mod system;
 mod world;
 
-pub use computer::{Computer, Outcome};
+pub use computer::{Computer, Outcome, Suspended};
 pub use disk::{Damage, DiskFaults, DiskImage, SimulatedDisk};
 pub use mangle::mangle;
 pub use network::Weather;

@@ -42,7 +42,7 @@ pub(crate) struct Process {
     pub(crate) waiting: RefCell<Option<Vec<Input>>>,
     inbox: RefCell<Inbox>,
     datagrams_dropped: Cell<u64>,
-    alarm: Cell<Option<Duration>>,
+    pub(crate) alarm: Cell<Option<Duration>>,
     /// Of the work that the logic has done, how much has been turned into time.
     work_paid_for: Cell<Duration>,
     /// Until then its last turn holds the lock, and whatever arrives waits.

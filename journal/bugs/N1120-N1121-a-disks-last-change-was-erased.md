@@ -1,0 +1,34 @@
+# N1120, N1121: a disk erased its last confirmed change after the others were restored
+
+**Found by** an audit of the limits. It was the exception to L18.
+
+## How it showed
+A name was made, and one machine lost its power half a second later. The others were put back to an earlier snapshot. When that machine returned, it dropped the name without a word, although no other disk had it.
+
+## Cause
+A [timeline](../timelines.md) protects only entries that a disk knows to be committed. A follower hears of a commit within one beat, of 100 ms. But it saved that only with the next entry or checkpoint, which in an idle shard took up to 20 s.
+Any later entry was overwritten, as Raft does with what was on its way at a power cut.
+
+## Fix
+Both parts are in `replica/src/group/undone.rs`.
+- **A commit that no entry has carried to the disk is saved by itself,** after 100 to 200 ms. So a disk that has run for about 0.3 s after a change knows that it was confirmed. Its node then waits, and `accept-loss --keep` brings that history back.
+- **A later change is copied to a file `undone.*` before it gives way** to a leap, whether entries, a snapshot or a dismissal bring that. The node logs the name, and never deletes the file.
+
+| Option | |
+|---|---|
+| Wait for an operator whenever a leap passes over any entry | After a power cut under load, most machines have such an entry. Rejected |
+| Set the whole store aside then | The same machines would all withdraw their votes at once. Rejected |
+| Confirm a change only once its commit is on the disks too | Two syncs in each save, and a follower can still stop between the two. Rejected |
+| Keep a copy of the shard as it was, for `accept-loss` | A whole shard for each power cut, which nobody would be told to delete. Not built |
+
+## What is left (N1121)
+A disk that stopped within 0.3 s of a change is the same, bit for bit, as one whose change was never confirmed. So it must go on by itself. No command reads its file, which has the change's rows, with names and the bytes of small files.
+The fragments of a larger file are swept as usual. A store that is set aside for its own age or damage is still judged by its commits alone.
+
+## Cost (reasoned)
+- A node syncs at most ten more times a second, and only after a shard has gone quiet for 100 ms. No save waits for that record, but one can queue behind its sync.
+- After a power cut, a replica with unconfirmed entries writes one small file, and follows its leader a beat later. On a full disk it waits for room. It is not among those that elected that leader.
+- No format changes.
+
+## Tests
+In `two_histories.rs`: `a_disk_that_stopped_half_a_second_after_its_only_later_save_keeps_it` and the two after it, of which the last is expected to fail. The planted bugs are `commits-are-saved-late` and `undone-changes-are-erased`.
