@@ -37,3 +37,23 @@ The limit now doubles each time that it runs out. That test is unchanged too.
 ## Cost (reasoned, and not timed)
 Most writers no longer send one parity last, so a full stripe waits for nine fragments on the wire in place of eight, and for the slowest of its disks.
 The first saves after a store has died or hung take 250 ms more, and are sent twice.
+
+## A store that is merely slow (J4)
+**Found by** an audit of the limits. A save that could not go round a slow store waited 250 ms for it, and then returned without its fragment. That takes disks over 80% full, or a group in which half are slow.
+
+| Option | Result |
+|---|---|
+| Wait for every store that is up (the commit "Wait for a slow store that a save cannot go round") | A hung disk then holds up every such save until its quarantine. Seed 7300002 of `sim --sick --cramped --lone-fault 20`, one of twelve, stalled a save for 10.3 s. Without the wait no call there took 3 s. That breaks P17. Removed |
+| **Wait for a store that has stored a fragment late within the last 20 s** | A disk that has only hung never qualifies, so nothing changes for it. Chosen |
+
+The first option, which waits the most, was timed on a quiet machine: 24 nodes on 12 cores, `bench peak --save-size 8MB --pack-size 64MB --seconds 10`, three runs in turn. The disks were roomy, and it is not known that any save met the case.
+
+| | Saves | The slowest, in s |
+|---|---|---|
+| Before | 205, 309, 327 | 0.74, 0.45, 0.41 |
+| Waiting | 297, 314, 319 | 0.56, 0.64, 0.45 |
+
+**The cost** (reasoned): such a save takes as long as its slowest store. If that store's disk then hangs, saves wait until it is quarantined, or for the rest of those 20 s (N1124).
+**What is left:** until its first late answer, a slow store is the same to a writer as a hung one, which may add only 500 ms to a call. Those first saves are still a fragment short for that time, and status says so.
+
+Test: `a_save_waits_for_a_slow_store_that_it_cannot_go_round`, with the planted bug `slow-stores-are-not-awaited`.

@@ -420,6 +420,9 @@ The *first audit of the code* is the [hostile reading of `d214d2e`](../open-bugs
 - [N646 and N784](N646-N784-an-import-opened-or-emptied-a-show.md): An import opened a closed show, or emptied its copy.
 - [N645 and N737](N645-N737-a-restart-ended-the-node.md): A restart ended the node.
 - [J5](J5-a-founder-founded-twice.md): A founder with an empty disk founded a second cluster.
+- [J5, N1122](J5-N1122-a-machine-was-rolled-back-with-its-memory.md): A virtual machine that was rolled back with its memory voted from its old disk.
+- [N1120, N1121](N1120-N1121-a-disks-last-change-was-erased.md): A disk erased its last confirmed change after the others were restored.
+- [J12, J36, J37](J12-J36-J37-open-faults-of-the-core.md): Three open faults of the core.
 - [N648](N648-new-dropped-the-files-join.md): `new` by a variable dropped the file's `join`.
 - [N616](N616-no-thread-to-be-had.md): A quiet node panicked if it could start no thread.
 - [N604](N604-a-restore-met-its-own-change.md): A restore met its own change.
@@ -440,6 +443,7 @@ The *first audit of the code* is the [hostile reading of `d214d2e`](../open-bugs
 - [N971](N971-a-save-from-before-the-upgrade-was-mixed.md): A restore missed a save that had begun under the last release.
 - [N841](N841-a-refused-restore-took-rights-away.md): A refused restore took rights away.
 - [N731, N733, N735, N790, N791](N731-N733-N735-N790-N791-a-restore-and-rights.md): A restore showed old contents to new readers, and changed a newer name.
+- [N793, N1123](N793-N1123-a-restore-missed-wider-rights.md): A restore showed old contents through a directory above, or an old descriptor.
 - [N734, N795, J10](N734-N795-J10-an-unmounted-mount-point-stayed-bare.md): After `umount`, the mount point stayed bare.
 - [N970](N970-a-container-lost-the-mount-with-the-keeper.md): A container lost the mount for good when the keeper was killed.
 - [N738](N738-mappings-ignored-a-quota.md): A quota never stopped a job that lengthens its file and stores to a mapping.

@@ -3,8 +3,8 @@ directory is opened. Root then restores the contract's own directory. Exits 1 if
 
 `moved`: the contract's directory is moved out of the closed one instead. `deleted`: it is deleted after the opening.
 `descriptor`: the contract's own mode kept him out. It was opened after the secret had gone, and closed again once he
-had it open. `reclosed`: so was the directory. `control`: rights are only set to what they are, and the secret must return
-to the same file.
+had it open. `reclosed`: so was the directory. `control`: rights are only set to what they are, and the secret must
+return to the same file.
 """
 
 import sys
