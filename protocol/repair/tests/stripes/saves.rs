@@ -143,21 +143,16 @@ fn a_save_that_leaves_a_slow_stores_fragment_on_its_way_counts_it_as_missing_at_
     assert!(short_saves > 0);
 }
 
-/// J4. Until its first late answer, it cannot be told from a store whose disk has hung.
+/// J4. Three stores of five are slow, so even the narrowest stripe needs one. The first save shows that they do answer.
 #[test]
 fn a_save_waits_for_a_slow_store_that_it_cannot_go_round() {
-    let latency = Duration::from_millis(900);
-    let mut rig = Rig::new(5, 0, |_| 32 * MIB);
-    rig.edit(|map| map.members.get_mut(&id(0)).unwrap().standing = larkfs_map::Standing::Draining);
-    rig.nodes[2].computer.set_disk_latency(latency);
-    let mut has_answered = false;
-    while let Ok(segment) = rig.try_save(256 * KIB) {
-        let is_whole = || Fragment::all_of(segment).all(|it| rig.nodes.iter().any(|node| node.store.has(it)));
-        if !is_whole() {
-            assert!(!has_answered, "a fragment is on no disk");
-            rig.world.run_for(latency * 4);
-            has_answered = true;
-        }
+    let rig = Rig::roomy(5, 0);
+    rig.nodes[1..4].iter().for_each(|node| node.computer.set_disk_latency(Duration::from_millis(700)));
+    rig.save(256 * KIB);
+    rig.world.run_for(seconds(3));
+    for _ in 0..10 {
+        let is_stored = |fragment| rig.nodes.iter().any(|node| node.store.has(fragment));
+        assert!(Fragment::all_of(rig.save(256 * KIB)).all(is_stored), "a fragment is on no disk");
     }
     assert!(rig.nodes[0].view.host().meters().read().counters["log_waits_for_slow_stores"] > 0);
 }
