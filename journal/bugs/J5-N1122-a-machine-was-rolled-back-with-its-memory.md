@@ -1,9 +1,10 @@
-# J5, N1122: a virtual machine that was rolled back with its memory voted from its old disk
+# J5, N1122: a virtual machine that was rolled back with its memory went on from its old disk
 
 **Found by** an audit of the limits, which had listed it with no argument and no test.
 
 ## How it showed
-In the simulator, three of five replicas had a save. Two were cut off, and the third was rolled back to a snapshot with its memory. It elected one of the two that lacked the save, and the name was gone.
+In the simulator, a node that was rolled back with its memory went on from its old disk, and nothing checked that.
+A test in which its vote was to lose a save passed in eight seeds without any fix, and was dropped. The reason was not traced, so that loss is only reasoned.
 
 ## Cause
 All [three lines of defence](../old-disks.md) against an old disk are part of a start, and such a node does not start.
@@ -32,5 +33,5 @@ Now only stamps count that came from the member's address in the map, and those 
 Up to nine bytes in each such message. Formats, at level 9: `Mail.seen` and `Renewed.seen`.
 
 ## Tests
-The two tests `a_machine_that_is_rolled_back_with_its_memory_…` in `old_disks.rs`, with the planted bug `rolled-back-memory-goes-on`. The simulator cannot copy a process, so it suspends that, with its clock and its disk,
+`a_machine_that_is_rolled_back_with_its_memory_restarts_at_its_next_renewal_and_catches_up` in `old_disks.rs`, with the planted bug `rolled-back-memory-goes-on`. The simulator cannot copy a process, so it suspends that, with its clock and its disk,
 and the time that is later undone is lived by a new process on a copy of the disk. No real virtual machine was rolled back.

@@ -420,7 +420,7 @@ The *first audit of the code* is the [hostile reading of `d214d2e`](../open-bugs
 - [N646 and N784](N646-N784-an-import-opened-or-emptied-a-show.md): An import opened a closed show, or emptied its copy.
 - [N645 and N737](N645-N737-a-restart-ended-the-node.md): A restart ended the node.
 - [J5](J5-a-founder-founded-twice.md): A founder with an empty disk founded a second cluster.
-- [J5, N1122](J5-N1122-a-machine-was-rolled-back-with-its-memory.md): A virtual machine that was rolled back with its memory voted from its old disk.
+- [J5, N1122](J5-N1122-a-machine-was-rolled-back-with-its-memory.md): A virtual machine that was rolled back with its memory went on from its old disk.
 - [N1120, N1121](N1120-N1121-a-disks-last-change-was-erased.md): A disk erased its last confirmed change after the others were restored.
 - [J12, J36, J37](J12-J36-J37-open-faults-of-the-core.md): Three open faults of the core.
 - [N648](N648-new-dropped-the-files-join.md): `new` by a variable dropped the file's `join`.

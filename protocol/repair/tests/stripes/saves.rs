@@ -143,11 +143,14 @@ fn a_save_that_leaves_a_slow_stores_fragment_on_its_way_counts_it_as_missing_at_
     assert!(short_saves > 0);
 }
 
-/// J4. Three stores of five are slow, so even the narrowest stripe needs one. The first save shows that they do answer.
+/// J4. Two stores of five are off, so even the narrowest stripe needs the slow one. The first save shows that it answers.
 #[test]
 fn a_save_waits_for_a_slow_store_that_it_cannot_go_round() {
-    let rig = Rig::roomy(5, 0);
-    rig.nodes[1..4].iter().for_each(|node| node.computer.set_disk_latency(Duration::from_millis(700)));
+    let mut rig = Rig::roomy(5, 0);
+    // The writer keeps no fragment for others.
+    rig.edit(|map| map.members.get_mut(&id(0)).unwrap().standing = larkfs_map::Standing::Draining);
+    (3..5).for_each(|index| rig.switch_off(index));
+    rig.nodes[2].computer.set_disk_latency(Duration::from_millis(700));
     rig.save(256 * KIB);
     rig.world.run_for(seconds(3));
     for _ in 0..10 {
