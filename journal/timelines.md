@@ -41,7 +41,7 @@ The library commits on a heartbeat without comparing terms, because it assumes t
 Now a heartbeat commits only an entry of the leader's own term. Otherwise a replica on probation says that it lacks entries, and any other waits for the next append, which names a term.
 
 ## What is left
-A last entry that is not known to be committed, on a machine that was not restored itself and has seen too few stamps. The disk then looks as after a power cut. Commits have since been [saved at once, and such an entry is kept in a file](bugs/N1120-N1121-a-disks-last-change-was-erased.md).
+A last entry that is not known to be committed, on a machine that was not restored itself and has seen too few stamps. The disk then looks as after a power cut. That is a part of [the limit](restore-limits.md).
 
 ## The cost (reasoned)
 - One more trial vote and one more sync for each shard after a cold start, and one more round trip in each start.

@@ -9,7 +9,10 @@ A test in which its vote was to lose a save passed in eight seeds without any fi
 ## Cause
 All [three lines of defence](../old-disks.md) against an old disk are part of a start, and such a node does not start.
 
-## Fix
+## It is still open
+The cure below was built, in the commit "Save commits soon, keep undone changes, and notice a rollback with memory", and its test passed. It was taken out again, since it had [not been through enough seeds](N1120-N1121-a-disks-last-change-was-erased.md#it-is-still-open). N1122 names what it would leave.
+
+## The cure
 From level 9, each letter between replicas and each answer to a renewal names the highest stamp that its sender has seen of its receiver. A node that is told of a later stamp than it has takes nothing from that message or any later one, and restarts.
 Its start then finds the disk old, as usual. So it gives no vote and no acknowledgement, and takes no lease, on the word of anybody who has heard from it since the snapshot. The seats hear from it every 400 ms.
 
@@ -33,5 +36,5 @@ Now only stamps count that came from the member's address in the map, and those 
 Up to nine bytes in each such message. Formats, at level 9: `Mail.seen` and `Renewed.seen`.
 
 ## Tests
-`a_machine_that_is_rolled_back_with_its_memory_restarts_at_its_next_renewal_and_catches_up` in `old_disks.rs`, with the planted bug `rolled-back-memory-goes-on`. The simulator cannot copy a process, so it suspends that, with its clock and its disk,
+`a_machine_that_is_rolled_back_with_its_memory_restarts_at_its_next_renewal_and_catches_up` in `old_disks.rs` is expected to fail. That commit has the planted bug `rolled-back-memory-goes-on`. The simulator cannot copy a process, so it suspends that, with its clock and its disk,
 and the time that is later undone is lived by a new process on a copy of the disk. No real virtual machine was rolled back.

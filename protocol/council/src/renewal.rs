@@ -181,10 +181,6 @@ impl Local {
 
     fn hear(&self, seat: NodeId, answer: Renewed) {
         let (renewal, now) = (&self.renewal, self.host().now());
-        let witness = self.view.map().council.seats.iter().copied().find(|it| it.node == seat);
-        if witness.is_some_and(|it| self.replicas.restart_if_rolled_back(it, answer.seen)) {
-            return;
-        }
         self.atlas.absorb(&answer.deltas);
         self.atlas.hear_of(answer.map_version, seat);
         if answer.seats.is_some_and(|seats| self.contacts.learn_seats(seats)) {

@@ -4,7 +4,6 @@
 
 use std::cell::{Cell, Ref, RefCell};
 use std::collections::{BTreeMap, BTreeSet};
-use std::net::SocketAddr;
 use std::rc::Rc;
 use std::time::Duration;
 
@@ -155,7 +154,7 @@ impl Local {
         self.view.rpc().serve(move |holder, request: Renew| {
             local.contacts.hear_of_council(holder, request.council);
             // It is answered where it is now, which the map learns only when it enrols.
-            let answer = local.answer(holder.node, holder.address, request);
+            let answer = local.answer(holder.node, request);
             local.view.rpc().cast_datagram(Peer::Address(holder.address), &answer);
             std::future::ready(())
         });
@@ -163,11 +162,10 @@ impl Local {
         self.view.rpc().serve(move |chair, request: Testify| local.clone().testify(chair.node, request));
     }
 
-    fn answer(&self, node: NodeId, address: SocketAddr, request: Renew) -> Renewed {
+    fn answer(&self, node: NodeId, request: Renew) -> Renewed {
         let (seat, map, now) = (&self.seat, self.view.map(), self.host().now());
         self.host().meters().add("council_renewals", 1);
-        let holder = ReplicaId { node, incarnation: request.incarnation };
-        self.replicas.observe_stamp(holder, request.stamp, address);
+        self.replicas.stamps().observe(ReplicaId { node, incarnation: request.incarnation }, request.stamp);
         let is_seated = seat.follow(&map, self.view.me(), now);
         if is_seated {
             seat.file(node, request.report);
@@ -193,7 +191,6 @@ impl Local {
             map_version: map.version,
             deltas,
             seats: stays_behind.then(|| AddressBook::of_seats(&map)),
-            seen: self.replicas.stamp_to_tell(holder),
         }
     }
 

@@ -6,10 +6,6 @@
 //!
 //! Stamps also leap each time that the replicas start. So once a node has run again from one copy of its disk, a later
 //! copy from the same run is old too, although it has more frames.
-//!
-//! A virtual machine that is rolled back with its memory does not start, and so asks nobody. So letters and grants of leases
-//! also name the highest stamp that their sender has seen of their receiver. A running disk's stamp never falls, so however
-//! late such a word comes, it can be above that only after a rollback.
 
 use std::cell::{Cell, RefCell};
 use std::collections::{BTreeMap, BTreeSet};

@@ -127,40 +127,20 @@ fn return_with_the_last_save(seed: u64, span_s: f64, away_s: f64) -> Project {
     project
 }
 
-/// N1120. No later entry has carried the commit to its disk.
+/// No later entry has carried the commit to its disk.
+#[larkfs_bugs::open(N1120, "it has gone on")]
 #[test]
 fn a_disk_that_stopped_half_a_second_after_its_only_later_save_keeps_it() {
     for (seed, away_s) in [(0, 10.0), (1, 90.0), (2, 10.0), (3, 90.0)] {
         let project = return_with_the_last_save(seed, 0.5, away_s);
-        assert_eq!(plight_of(&project.studio, 4, false), Some(Plight::LaterDisk), "in seed {seed}");
+        assert_eq!(
+            plight_of(&project.studio, 4, false),
+            Some(Plight::LaterDisk),
+            "in seed {seed}, it has gone on"
+        );
         keep(&project, 4, 4);
         assert!(has(&project.studio, "tuesday"), "in seed {seed}");
     }
-}
-
-/// N1120. That cannot be told from a save that was on its way at a power cut. After 90 s its replica is dismissed.
-#[test]
-fn a_disk_that_stopped_right_after_its_only_later_save_goes_on_but_does_not_erase_it() {
-    for (seed, away_s) in [(0, 10.0), (1, 90.0), (2, 10.0), (3, 90.0)] {
-        let project = return_with_the_last_save(seed, 0.01, away_s);
-        project.studio.wait_until_ok(4, seconds(120.0));
-        let (disk, mut kept) = (project.studio.computers[4].disk().mount(), Vec::new());
-        for name in disk.list().unwrap().iter().filter(|it| it.starts_with("undone.")) {
-            let file = disk.open(name).unwrap();
-            kept = vec![0; file.size().unwrap() as usize];
-            file.read_at(0, &mut kept).unwrap();
-        }
-        assert!(kept.windows(7).any(|it| it == b"tuesday"), "in seed {seed}, the save is erased");
-    }
-}
-
-#[larkfs_bugs::open(N1121, "no command brings it back")]
-#[test]
-fn an_operator_gets_back_a_save_that_a_disk_took_right_before_it_stopped() {
-    let project = return_with_the_last_save(0, 0.01, 10.0);
-    let _or_there_is_one_history = ask_to_keep(&project.studio, 4, &[4], true);
-    supervise(&project.studio, 30.0);
-    assert!(has(&project.studio, "tuesday"), "no command brings it back");
 }
 
 /// Returns with the last `later` machines waiting on Tuesday's disks, and the rest at work since their restore to Monday.

@@ -74,13 +74,13 @@ impl Replica {
         (after.index..=commit.index).zip(terms).any(|(_, term)| term > commit.term)
     }
 
-    /// Whether the history of `leader` has all that is committed here, and any later change that it lacks has been kept.
+    /// Whether the history of `leader` has all that is committed here.
     pub fn may_yield_to(&self, leader: ReplicaId, timeline: &Timeline) -> bool {
         let is_forgotten = timeline.excludes(self.log.borrow().committed());
         if is_forgotten {
             self.meet_other_history(leader);
         }
-        !is_forgotten && self.has_kept_what_is_undone_by(timeline)
+        !is_forgotten
     }
 
     /// To a replica that has been running, a leader that its own map does not count as up is the stranger.
