@@ -82,6 +82,8 @@ pub(crate) struct Known {
     pub resizer: Option<Heritable<u32>>,
     /// The thread of a write that has been answered, and may yet raise the size.
     pub writer: Option<u32>,
+    /// That write's end, for as long as nothing else can have given the kernel so large a size.
+    pub writers_own_size: Option<u64>,
     /// Of a FIFO. The kernel opens those without asking, so one that is in use can be deleted.
     pub last_attr: Option<Box<Attr>>,
     pub contents: Contents,
@@ -132,6 +134,7 @@ impl Known {
             imposed_rights: 0,
             resizer: None,
             writer: None,
+            writers_own_size: None,
             last_attr: None,
             contents: Contents::Unknown,
             cached_bytes: 0,
@@ -166,6 +169,7 @@ impl Known {
     }
 
     pub fn may_have_size(&mut self, size: u64) {
+        self.writers_own_size.take_if(|end| *end <= size);
         self.sizes = size.min(*self.sizes.start())..=size.max(*self.sizes.end());
     }
 

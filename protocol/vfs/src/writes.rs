@@ -46,6 +46,7 @@ mod surveys;
 mod witnesses;
 
 use std::cell::{Cell, RefCell};
+use std::mem::replace;
 use std::ops::Range;
 use std::pin::pin;
 use std::rc::Rc;
@@ -224,6 +225,7 @@ impl Vfs {
             }
             let mut clues = Clues { has_o_append: flags.append, may_append: false, was_misplaced: false };
             let mut is_last_of_cached_append;
+            let mut has_cleared_way = false;
             let (written, place, start, may_go_on, awaits_fsync, wanted, _appending) = loop {
                 self.client.wait_for_room(handle, data.len()).await?;
                 clues.may_append = clues.may_append || self.may_append(origin, &pages, offset).await;
@@ -232,7 +234,8 @@ impl Vfs {
                 if place != Place::End {
                     self.client.save_before_write(handle, offset).await?;
                 }
-                if flags.direct && place == Place::End && !may_be_later_piece && pages.may_have(&WHOLE_FILE) {
+                let begins_direct_append = flags.direct && place == Place::End && !may_be_later_piece;
+                if begins_direct_append && pages.may_have(&WHOLE_FILE) {
                     Box::pin(self.lower_before_append(&pages, &aim)).await;
                 }
                 let has_rest = match is_cached && place == Place::End {
@@ -254,6 +257,11 @@ impl Vfs {
                 }
                 if expected_size.is_some_and(|it| Some(it) != self.client.size(vnode.ino())) {
                     clues.was_misplaced = true;
+                    continue;
+                }
+                // The file may have been cut while this waited for its token.
+                if begins_direct_append && self.is_too_long(&pages) && !replace(&mut has_cleared_way, true) {
+                    Box::pin(self.clear_way_for_append(&pages, &aim)).await;
                     continue;
                 }
                 if flags.direct && place != Place::End {
@@ -389,6 +397,9 @@ impl Vfs {
         }
         if !pages.writing.pauses.is_unfinished.get() {
             self.keep_turn(&pages, fh.handle()).await;
+            if flags.direct && (grows || overtaken.is_some()) && pages.is_filling(&aim) {
+                Box::pin(self.outwait_fills(&pages, origin.thread, &aim)).await;
+            }
         }
         Ok(())
     }
@@ -397,8 +408,11 @@ impl Vfs {
     pub(crate) fn note_aim(&self, pages: &FilePages, thread: u32, aim: Range<u64>) {
         let note = Note::Written { vnode: pages.vnode(), thread, aim: aim.clone() };
         pages.writing.noted_aim.set(pages.is_being_read().then(|| self.lapses.notes.write(&note)).flatten());
+        self.vnodes.get(pages.vnode(), |known| {
+            known.writer = Some(thread);
+            known.writers_own_size = Some(aim.end).filter(|end| end > known.sizes.end());
+        });
         pages.writing.last_aim.replace(aim);
-        self.vnodes.get(pages.vnode(), |known| known.writer = Some(thread));
     }
 
     /// A `SETATTR` that has a size. The kernel drops the pages itself afterwards.

@@ -5,11 +5,14 @@ use std::collections::BTreeMap;
 use std::rc::Rc;
 use std::time::Duration;
 
-use larkfs_kernel::{File, Program};
+use larkfs_kernel::{File, Program, Settings};
 use larkfs_vfs::{AccessMode, AttrChange, OpenFlags, Result};
 use larkfs_world::{Computer, Outcome, Weather, World};
 
-use crate::cluster::{LEASE_ENDS, STORES, Workstation, cluster, cluster_of, flags, with_each_seed};
+use crate::cluster::{
+    LEASE_ENDS, STORES, Workstation, cluster, cluster_of, cluster_with, flags, with_each_seed,
+};
+use crate::steps::{PAGE, Scene, at_each_step, start, start_as};
 
 const LINE_BYTES: usize = 16;
 const CALL_TIME_MAX: Duration = Duration::from_secs(5);
@@ -352,4 +355,65 @@ fn a_fill_that_has_waited_through_many_growths_is_answered() {
         assert!(longest < Some(CALL_TIME_MAX), "an append took {longest:?}");
         crowd.check_log(&crowd.stations[0], Duration::ZERO);
     }
+}
+
+/// N1021. An append that has aimed at the old end waits for the fill of that page, and the fill for a lower size.
+#[test]
+fn emptying_a_followed_log_holds_nobody_up() {
+    with_each_seed(|seed| {
+        let (world, stations) = cluster_with(Settings { seed, is_recent: true, ..Settings::default() });
+        let (rotator, troubles) = (&stations[4], Rc::new(RefCell::new(Vec::new())));
+        rotator.save("log", "");
+        for (station, appends) in stations[..4].iter().flat_map(|it| [true, true, false].map(|way| (it, way)))
+        {
+            let (program, host) = (station.linux.program(0), station.computer.host());
+            let (troubles, mut random) = (troubles.clone(), world.random().fork());
+            station.computer.spawn(async move {
+                let access = if appends { AccessMode::WriteOnly } else { AccessMode::ReadOnly };
+                let log = program.open("log", OpenFlags { append: appends, ..flags(access) }).await.unwrap();
+                loop {
+                    let began = host.now();
+                    // It reads the whole log, or only its end.
+                    let end = if appends || seed % 2 == 0 { 0 } else { log.stat().await.unwrap().size };
+                    let outcome = match appends {
+                        true => log.append(vec![1; random.usize(20..1500)]).await.and(log.fsync().await),
+                        false => log.read(end.saturating_sub(100), 1 << 20).await.map(drop),
+                    };
+                    let took = host.now() - began;
+                    if outcome.is_err() || took > CALL_TIME_MAX / 2 {
+                        troubles.borrow_mut().push((appends, outcome, took));
+                    }
+                    host.sleep(Duration::from_millis(random.u64(0..50))).await;
+                }
+            });
+        }
+        for _ in 0..10 {
+            world.run_for(Duration::from_secs(1));
+            let empty = AttrChange { size: Some(0), ..AttrChange::default() };
+            rotator.run(async move |it| it.set_attr("log", empty).await.unwrap());
+        }
+        assert_eq!(*troubles.borrow(), []);
+    })
+}
+
+/// The append has been answered, and its thread has yet to drop the page and raise the size.
+#[larkfs_bugs::open(N1021, "the follower waits")]
+#[test]
+fn nor_does_it_while_an_append_is_on_its_way_out() {
+    at_each_step(|scene @ &Scene { world, here, there, path, .. }| {
+        there.save(path, [1; 2 * PAGE + 100]);
+        let (follower, log) = (here.open(path), scene.open(flags(AccessMode::WriteOnly)));
+        let (stop, appended) = scene.stop(async move |_| (log.append(vec![2; 100]).await, log));
+        let empty = AttrChange { size: Some(0), ..AttrChange::default() };
+        let emptied = start_as(there, 0, async move |it| it.set_attr(path, empty).await);
+        scene.returns(&emptied);
+        let read = start(here, async move { follower.read(2 * PAGE as u64, 100).await });
+        world.run_for(Duration::from_millis(10));
+        drop(stop);
+        assert!(world.run_until(Duration::from_secs(1), || read.0.borrow().is_some()), "the follower waits");
+        assert_eq!(
+            [scene.finish(read).map(drop), scene.finish(appended).0, scene.finish(emptied)],
+            [Ok(()); 3]
+        );
+    })
 }

@@ -6,9 +6,11 @@
 
 use std::cell::RefCell;
 use std::ops::Range;
+use std::rc::Rc;
 
 use larkfs_host::Signal;
 
+use super::pauses::PAUSE_TIME_MAX;
 use crate::error::{Error, Result};
 use crate::ids::ErrandId;
 use crate::pages::{FilePages, PAGE_BYTES};
@@ -68,12 +70,47 @@ impl Vfs {
         let is_in_doubt =
             !self.has_caught_up(pages) || self.settling.is_cutting(vnode) || pages.is_filling(aim);
         if is_in_doubt && self.client.peek(vnode.ino()).await.is_ok_and(|it| it.size < aim.start) {
-            self.lower_before_write(pages).await;
-            let _idle = pages.writing.pauses.idle();
-            while pages.is_filling(aim) {
-                self.host.sleep(PEEK_INTERVAL).await;
-            }
+            self.clear_way_for_append(pages, aim).await
         }
+    }
+
+    /// The append's token may go meanwhile.
+    pub(super) async fn clear_way_for_append(&self, pages: &FilePages, aim: &Range<u64>) {
+        self.lower_before_write(pages).await;
+        let _idle = pages.writing.pauses.idle();
+        while pages.is_filling(aim) {
+            self.host.sleep(PEEK_INTERVAL).await;
+        }
+    }
+
+    /// The last step of a direct write at the end. Its caller would wait for these fills anyway, and only then raise the size. If
+    /// the file is cut before they have their token, that rise can be put off only while this request is unanswered.
+    pub(super) async fn outwait_fills(&self, pages: &Rc<FilePages>, thread: u32, aim: &Range<u64>) {
+        let (vnode, give_up_at) = (pages.vnode(), self.host.now() + PAUSE_TIME_MAX);
+        let is_cut = async || {
+            pages.failed_settling.get().is_some_and(|(_, size)| size < aim.end)
+                && self.client.peek(vnode.ino()).await.is_ok_and(|it| it.size < aim.end)
+        };
+        // The client has its bytes, and another machine may replace them meanwhile.
+        pages.writing.order.withdraw();
+        while pages.is_filling(aim) && self.lapses.deadline().is_some() && self.host.now() < give_up_at {
+            if self.host.until(give_up_at, is_cut()).await.ok() != Some(true) {
+                self.host.sleep(PEEK_INTERVAL).await;
+                continue;
+            }
+            self.forget_writer(vnode);
+            self.vnodes.get(vnode, |known| known.may_have_size(0));
+            let _or_a_fill_is_refused =
+                self.host.until(give_up_at, self.clear_way_for_append(pages, aim)).await;
+            let _growing = pages.padding.begin_growth();
+            self.forget_pages(pages, aim.clone(), true).await;
+            pages.padding.released().await;
+            pages.writing.strays.until_size_has_risen().await;
+            self.note_aim(pages, thread, aim.clone());
+            self.note_growth(vnode, aim.end);
+            self.settle_after_lock(vnode);
+        }
+        pages.writing.strays.until_size_has_risen().await
     }
 
     /// The cut's errand has ended.
