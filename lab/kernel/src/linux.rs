@@ -168,6 +168,11 @@ impl Linux {
         self.drop_delay.set(delay);
     }
 
+    /// What a clean stop would wait for.
+    pub fn amid_calls(&self) -> Vec<Vnode> {
+        self.vfs.borrow().upgrade().expect("its node is running").amid_calls()
+    }
+
     /// As a clean stop does.
     pub fn suspend_node(&self) {
         self.vfs.borrow().upgrade().expect("its node is running").set_suspended(true)

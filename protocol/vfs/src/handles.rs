@@ -4,7 +4,7 @@
 //! page that a sweep is about to drop, and mapping a direct handle drops all pages. A cached write is in the pages before the
 //! node has been asked. A program that asks for `O_DIRECT` has those drawbacks anyway, and gets a direct handle.
 
-use std::cell::RefCell;
+use std::cell::{OnceCell, RefCell};
 use std::collections::{BTreeMap, BTreeSet};
 
 use larkfs_fs::{Client, Handle};
@@ -21,6 +21,8 @@ pub(crate) struct Handles {
     opening: RefCell<BTreeMap<Fh, Option<Noted>>>,
     by_file: RefCell<BTreeMap<(Vnode, Fh), OpenFlags>>,
     inherited: RefCell<BTreeSet<(Vnode, Fh)>>,
+    /// An earlier process may have found the kernel less able. This is the first handle for which that is ruled out.
+    advanced_from: OnceCell<(Fh, Option<Noted>)>,
 }
 
 impl Fh {
@@ -46,8 +48,8 @@ impl OpenFlags {
 
 impl Handles {
     pub fn new(client: &Client, notes: Notes) -> Handles {
-        let (open, opening, by_file, inherited) = Default::default();
-        Handles { client: client.clone(), notes, open, opening, by_file, inherited }
+        let (open, opening, by_file, inherited, advanced_from) = Default::default();
+        Handles { client: client.clone(), notes, open, opening, by_file, inherited, advanced_from }
     }
 
     pub fn inherit(&self, open: OpenHandle, opener: u32, noted: Noted) {
@@ -60,6 +62,15 @@ impl Handles {
         self.open.borrow_mut().insert(open.fh, (open, Some(noted)));
         self.by_file.borrow_mut().insert((open.vnode, open.fh), open.flags);
         self.inherited.borrow_mut().insert((open.vnode, open.fh));
+    }
+
+    /// Once all have been inherited. `earlier` is the last process's [`Note::AdvancedFrom`].
+    pub fn note_abilities(&self, abilities: Abilities, earlier: Option<Fh>) {
+        if abilities.advances_direct_files {
+            let next = self.open.borrow().last_key_value().map_or(Fh(0), |(last, _)| Fh(last.0 + 1));
+            let first = next.min(earlier.unwrap_or(next));
+            self.advanced_from.get_or_init(|| (first, self.notes.write(&Note::AdvancedFrom(first))));
+        }
     }
 
     pub fn inherited_of(&self, vnode: Vnode) -> Vec<Fh> {
@@ -105,26 +116,29 @@ impl Handles {
     }
 
     pub fn has_any(&self, vnode: Vnode, matches: impl Fn(OpenFlags) -> bool) -> bool {
-        self.find(vnode, matches).is_some()
+        self.find(vnode, |_, flags| matches(flags)).is_some()
     }
 
-    fn find(&self, vnode: Vnode, matches: impl Fn(OpenFlags) -> bool) -> Option<Fh> {
+    fn find(&self, vnode: Vnode, matches: impl Fn(Fh, OpenFlags) -> bool) -> Option<Fh> {
         let by_file = self.by_file.borrow();
         by_file
             .range((vnode, Fh(0))..=(vnode, Fh(u64::MAX)))
-            .find(|&(_, &flags)| matches(flags))
+            .find(|&(&(_, fh), &flags)| matches(fh, flags))
             .map(|(&(_, fh), _)| fh)
     }
 
-    /// An earlier process may have found the kernel less able.
     pub fn may_have_cached_writer(&self, vnode: Vnode, abilities: Abilities) -> bool {
-        let advances_direct_files = abilities.advances_direct_files && self.inherited_of(vnode).is_empty();
-        let abilities = Abilities { advances_direct_files, ..abilities };
-        self.has_any(vnode, |flags| flags.access != AccessMode::ReadOnly && !flags.is_direct(abilities))
+        let may_be_one = |fh, flags: OpenFlags| {
+            let advances_direct_files =
+                abilities.advances_direct_files && self.advanced_from.get().is_some_and(|it| it.0 <= fh);
+            flags.access != AccessMode::ReadOnly
+                && !flags.is_direct(Abilities { advances_direct_files, ..abilities })
+        };
+        self.find(vnode, may_be_one).is_some()
     }
 
     pub fn any_writer(&self, vnode: Vnode) -> Option<Fh> {
-        self.find(vnode, |flags| flags.access != AccessMode::ReadOnly)
+        self.find(vnode, |_, flags| flags.access != AccessMode::ReadOnly)
     }
 
     pub fn remove(&self, fh: Fh) {

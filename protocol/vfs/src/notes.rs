@@ -108,6 +108,15 @@ pub enum Note {
     },
     /// From level 9. It goes with [`Note::Outgrown`]: the kernel's size was at least this before.
     OutgrownFrom(Vnode, u64),
+    /// From level 9. This handle and all later ones have been opened with [`crate::Abilities::advances_direct_files`].
+    AdvancedFrom(Fh),
+    /// From level 9. This thread's `rename` has had its one `ESTALE`, and its second try has yet to be let through.
+    SentBack {
+        thread: u32,
+        from: Vnode,
+        to: NotedPlace,
+        was_refused: bool,
+    },
 }
 
 /// A directory, and a name in it. The name is empty if it is too long.

@@ -22,6 +22,7 @@ impl Vfs {
         let (mut written, mut will_ask, mut readers) = (Vec::new(), Vec::new(), Vec::new());
         let (mut cuts, mut former_ends, mut lookups) = (Vec::new(), Vec::new(), Vec::new());
         let (mut refreshers, mut fencing, mut homes) = (Vec::new(), Vec::new(), Vec::new());
+        let (mut advanced_from, mut sent_back) = (None, Vec::new());
         let unanswered = BTreeSet::from_iter(notes.iter().filter_map(|(note, _)| match *note {
             Note::Opening(fh) => Some(fh),
             _ => None,
@@ -63,6 +64,10 @@ impl Vfs {
                 }
                 Note::Fencing(vnode) => fencing.push((vnode, noted)),
                 Note::Home { file, dir } => homes.push((file, dir, noted)),
+                Note::AdvancedFrom(fh) => advanced_from = Some((fh, noted)),
+                Note::SentBack { thread, from, to, was_refused } => {
+                    sent_back.push((thread, from, Place::from_note(to), was_refused, noted))
+                }
                 Note::Twin { .. } | Note::Passed { .. } => {}
                 Note::FormerEnds(vnode, least, most) => former_ends.push((vnode, least..=most, noted)),
                 Note::RefusedRegion(region, thread) => self.refused_regions.add(region, thread, Some(noted)),
@@ -93,6 +98,7 @@ impl Vfs {
                 }
             }
         }
+        self.handles.note_abilities(self.kernel.abilities(), advanced_from.as_ref().map(|it| it.0));
         for (vnode, is_retired, _noted) in stored_to {
             self.pages.of(vnode).inspect(|pages| self.note_stored_to(pages, is_retired));
         }
@@ -131,6 +137,9 @@ impl Vfs {
         self.client.inherit(of_client.iter().map(|&(note, _)| note).collect());
         for (vnode, _noted) in fencing {
             self.pages.of(vnode).into_iter().for_each(|pages| self.fence_pages(pages));
+        }
+        for (thread, from, to, was_refused, _noted) in sent_back {
+            self.inherit_mover(thread, from, &to, was_refused);
         }
         self.revoke_inherited_loans(named.iter().map(|&(vnode, _)| vnode).collect());
         let vfs = self.shared();

@@ -1,5 +1,6 @@
 //! Which handles are cached, and which are direct.
 
+use std::cell::Cell;
 use std::rc::Rc;
 use std::time::Duration;
 
@@ -7,6 +8,7 @@ use larkfs_kernel::Settings;
 use larkfs_vfs::{AccessMode, OpenFlags};
 
 use crate::cluster::{Workstation, cluster_with, flags};
+use crate::steps::{Scene, at_each_step, kill_node, start, start_node};
 
 /// For `O_RDONLY`, `O_WRONLY` and `O_RDWR`, first without `O_APPEND` and then with it. Each is opened beside those before it.
 fn are_direct(station: &Workstation, path: &'static str) -> [bool; 6] {
@@ -54,4 +56,23 @@ fn a_follower_on_its_machine_does_not_hold_up_a_direct_writer() {
         here.on(&writer, async move |it| it.write(end, "line").await.unwrap());
         assert!(world.now() - began < Duration::from_millis(50), "the write has waited");
     }
+}
+
+/// N1003. Such a write leaves no strays, so the size need not wait for the inode's lock, nor the last page for the size.
+#[test]
+fn a_direct_handle_is_still_known_for_one_after_a_restart() {
+    let node = Cell::new(None);
+    at_each_step(|scene @ &Scene { here, there, path, .. }| {
+        there.save(path, [1; 100]);
+        let (reader, writer) = (here.open(path), scene.open(flags(AccessMode::WriteOnly)));
+        let (stop, written) = scene.stop(async move |_| (writer.append_once(vec![3; 100]).await, writer));
+        for _ in 0..2 {
+            kill_node(scene);
+            there.append(path, [2; 100]);
+            node.set(Some(start_node(scene)));
+        }
+        assert_eq!(scene.finish(start(here, async move { reader.load(0, 1).await })), Ok(vec![1]));
+        drop(stop);
+        let _may_have_failed = scene.finish(written);
+    })
 }

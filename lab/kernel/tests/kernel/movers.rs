@@ -10,6 +10,7 @@ use larkfs_kernel::Program;
 use larkfs_vfs::{RenameMode, SystemCall};
 
 use crate::cluster::{LEASE_ENDS, Workstation, cluster};
+use crate::steps::{Scene, at_each_step, kill_node, start_as, start_node};
 
 /// Each makes a directory, which the other works in.
 fn workers(pair: [&Workstation; 2], paths: [&'static str; 2]) -> [Program; 2] {
@@ -111,6 +112,39 @@ fn a_second_try_in_other_directories_waits_for_its_turn_too() {
         world.run_for(Duration::from_secs(1));
         assert_eq!([moved(), moved_too.take()], [Some(true); 2], "{lead_micros}");
     }
+}
+
+/// N1004. The node starts again while a second try waits at its gate, and another machine is still moving directories.
+#[test]
+fn a_second_try_outlasts_a_restart() {
+    let node = Cell::new(None);
+    at_each_step(|scene @ &Scene { world, here, there, .. }| {
+        let names = ["own", "a", "b", "c"];
+        scene.make_directories(&names);
+        let mut workers = Vec::new();
+        let is_over = Rc::new(Cell::new(false));
+        for name in &names[1..] {
+            let (mut paths, is_over) = ([scene.below(name), scene.below(&name.repeat(2))], is_over.clone());
+            workers.push(here.run(async move |it| it.chdir(paths[0]).await.unwrap()));
+            start_as(there, 0, async move |it| {
+                while !is_over.get() && it.rename(paths[0], paths[1], RenameMode::Replace).await.is_ok() {
+                    paths.reverse();
+                }
+            });
+        }
+        let (from, to) = (scene.below("own"), scene.below(&"long".repeat(scene.step % 2 * 20 + 1)));
+        let (stop, moved) = scene.stop(async move |it| it.rename(from, to, RenameMode::Replace).await);
+        // A node that is stopping waits for such a call.
+        if here.linux.amid_calls().is_empty() {
+            kill_node(scene);
+            node.set(Some(start_node(scene)));
+            world.run_for(Duration::from_secs(1));
+        }
+        drop(stop);
+        assert_eq!(scene.finish(moved), Ok(()));
+        is_over.set(true);
+        world.run_for(Duration::from_secs(1));
+    })
 }
 
 /// N705. The second try fails inside the kernel, which tells nobody, and its program then exits.
