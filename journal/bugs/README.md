@@ -542,6 +542,11 @@ The *first audit of the code* is the [hostile reading of `d214d2e`](../open-bugs
 - [N963](N963-a-restart-refuses-a-page.md): A restart gives `SIGBUS` for a page that never changed. It is open.
 - [N871, N872](N871-N872-the-bar-refused-needlessly.md): The bar refused calls that could have waited.
 - [N726](N726-a-copy-is-refused-after-a-stop.md): `copy_file_range` gives `EPERM` after a clean stop and start.
+- [N1021](N1021-emptying-a-log-stalled-it.md): Emptying a shared log stalled its users, and a `read` gave `EINTR`. A narrow form is open.
+- [N1003](N1003-a-restart-forgot-direct-handles.md): A restart gave `SIGBUS` to the reader of a growing file.
+- [N1004](N1004-a-restart-forgot-second-tries.md): A restart gave `ESTALE` to a move of a directory.
+- [N1000](N1000-an-ended-stranger-fails-a-lock.md): A job that ends while its node is down fails another's locked file. It is open.
+- [N1001](N1001-sendfile-lacks-an-append-that-was-read.md): `sendfile` ends before an append that another machine has read. It is open.
 - [N705](N705-an-exited-mover-kept-its-turn.md): Renames waited for programs that had exited.
 - [N721](N721-an-exchanged-file-was-followed.md): Exchanging a file with a directory hung after another machine's restart.
 - [N810](N810-hiding-outlasted-the-margin.md): Hiding dirty pages took longer than a lapse's margin.
