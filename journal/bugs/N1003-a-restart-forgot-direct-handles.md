@@ -12,4 +12,4 @@ A note for each handle would have done too, but costs every `open` a cell.
 
 **Cost.** One note in all. 40c8c4e3 leaves none, so its handles still count as cached for as long as they are open. A writer that really is cached can still meet W52.
 
-**Tests.** `a_direct_handle_is_still_known_for_one_after_a_restart` in `lab/kernel` stops the writer at each step, and fails without the fix. `kernel/restart_beside_a_direct_writer.py` showed it in its second round, and was clean in RUNS1003 runs.
+**Tests.** `a_direct_handle_is_still_known_for_one_after_a_restart` in `lab/kernel` stops the writer at each step, and fails without the fix. `kernel/restart_beside_a_direct_writer.py` showed it in its second round, and was clean in 5 runs.

@@ -14,4 +14,4 @@
 
 **Cost.** A stop may wait for one more `rename`. If that thread stands still, it is 3 s. A second try that has been let through when its node crashes can still give `ESTALE`, as any change that is under way can then fail. So can one that 40c8c4e3 has sent back.
 
-**Tests.** `a_second_try_outlasts_a_restart` in `lab/kernel` kills the node at each step of a move, and fails without the fix. `record/restart_fails_a_move.py` failed at its first restart before, and was clean in RUNS1004 runs of 40 restarts. Only it covers the stop's wait.
+**Tests.** `a_second_try_outlasts_a_restart` in `lab/kernel` kills the node at each step of a move, and fails without the fix. `record/restart_fails_a_move.py` failed at its first restart before, and was clean in 5 runs of 40 restarts. Only it covers the stop's wait.

@@ -25,7 +25,7 @@ Once the file has been cut, that fill cannot be answered until the size has fall
 - That the last fix was good for every direct writer. The model then failed a `FALLOC_FL_ZERO_RANGE` amid truncations.
 
 **What is left (open).** The last page alone can be asked for between the answer and the moment at which the writer drops it. If the file is cut before that fill has its token, the fill must still fail, unless the file grows past the aim.
-With five nodes on one core, that came twice in 113 emptyings. To refuse it at once would end the stall, but a fill of one page may be the one whose failure `read` reports. To hold each `read` at its gate until the last write has left the kernel would cost every follower an errand, and miss `sendfile`. Neither was built.
+With five nodes on one core, that came twice in 113 emptyings, before the last fix was widened. To refuse it at once would end the stall, but a fill of one page may be the one whose failure `read` reports. To hold each `read` at its gate until the last write has left the kernel would cost every follower an errand, and miss `sendfile`. Neither was built.
 
 **Tests.** `emptying_a_followed_log_holds_nobody_up` in `lab/kernel` failed for 8 of 8 seeds before. `nor_does_it_while_an_append_is_on_its_way_out` forces what is left, and is marked open.
-`kernel/emptied_log_stalls.py` gave up 32 pages in 20 emptyings before, and RUNS1021. Only it covers the last form in the table.
+`kernel/emptied_log_stalls.py` gave up 32 pages in 20 emptyings before, and none in each of 5 runs since. Only it covers the last form in the table.

@@ -407,10 +407,13 @@ fn nor_does_it_while_an_append_is_on_its_way_out() {
         let empty = AttrChange { size: Some(0), ..AttrChange::default() };
         let emptied = start_as(there, 0, async move |it| it.set_attr(path, empty).await);
         scene.returns(&emptied);
-        let read = start(here, async move { follower.read(2 * PAGE as u64, 100).await });
+        let read = start(here, async move { follower.send(2 * PAGE as u64, 100).await });
         world.run_for(Duration::from_millis(10));
         drop(stop);
-        assert!(world.run_until(Duration::from_secs(1), || read.0.borrow().is_some()), "the follower waits");
+        assert!(
+            world.run_until(Duration::from_millis(500), || read.0.borrow().is_some()),
+            "the follower waits"
+        );
         assert_eq!(
             [scene.finish(read).map(drop), scene.finish(appended).0, scene.finish(emptied)],
             [Ok(()); 3]
