@@ -48,6 +48,8 @@ It has not been built into a mount. It needs a hidden file, and a thread that sl
 would stand in the way of `umount` and of suspending the machine, and on older kernels would make every `sync` wait for a frozen node.
 
 ## A dirty inode
+**This was built, and taken out again,** since [it hung `sync`](bugs/W49-syncfs-saves-nothing.md). The rest of this entry describes that commit.
+
 The first section dismisses this, since FUSE dirties an inode only in a race. But a server can force that race, for it decides when each request is answered.
 
 `generic_file_direct_write` drops the pages that it has written, and then raises the size and dirties the inode if the write ends beyond the file. So the node has a direct write lengthen a hidden file, and holds that drop at a page whose fill it does not answer. Meanwhile a short fill of the last page lowers the size, which takes no page's lock. When the write goes on, it dirties the inode.

@@ -6,9 +6,18 @@
 
 **Cause.** Linux sends `SYNCFS` to a mount of type `fuse` only if `FUSE_HAS_SYNCFS` has been agreed, which came after 7.3. [syncfs.md](../syncfs.md) has the other ways in that were tried.
 
-**Fix.** The node keeps a hidden inode dirty, and saves before it lets the flusher write that. From 6.18 a hidden `fuseblk` mount hears of `sync`. [syncfs.md](../syncfs.md#a-dirty-inode) has the design, the wrong guesses and the cost.
+**It is open.** A cure was built as the commit "Save everything for sync and syncfs": the node keeps a hidden inode dirty, and saves before it lets the flusher write that. [syncfs.md](../syncfs.md#a-dirty-inode) has the design. Its seven cases passed 50 runs each.
+An independent test then found these, and "Take the saving of sync and syncfs out" removes it.
 
-**Tests.** The seven ways of `writes/syncfs_then_a_crash.py`, an eighth with `sync` for guests, and the scenario `syncfs_saves_what_has_been_written`. Without the fix, the call gives 0 and the file has none of the new bytes.
+| Id | What happened | Likely cause |
+|---|---|---|
+| N1171 | With a file open for writing and nothing to save, a second `syncfs` or `sync` never returned, and could not be killed. That was so on all three kernels, with no fault. | The holder arms its two files again without end, and dirties the page that is being flushed. |
+| N1170 | After an outage of 22 s, `syncfs` gave 0 and saved nothing for a minute. | An arming had timed out, and paused. |
+| N1172 | So it did just after a crashed node's restart. | The old holder's exit cleans the newly armed file. |
+
+Stores to mappings were also 1.4 to 1.7 times slower. A machine whose `sync` hangs in plain use is worse than the bug. Every one of our own cases had written before its call, which is why none met N1171.
+
+**Tests.** `writes/syncfs_then_a_crash.py` and the scenario `syncfs_saves_what_has_been_written` are expected to fail.
 
 **Fix, for later kernels.** The default mount now asks for that feature, and saves all its writes and stores for the request, as the new one does.
 `a_sync_saves_the_writes_and_stores_to_every_open_file` tests the client's part. No kernel at hand sends the request, so the mount's part has not run.

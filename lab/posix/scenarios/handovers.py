@@ -10,7 +10,7 @@ import time
 
 from actors import Actor
 from mappings import Mapping
-from scenario import down, equal, fails, finish, main, opened, save, scenario, sent, sh, start
+from scenario import down, equal, fails, finish, open_scenario, main, opened, save, scenario, sent, sh, start
 
 
 @scenario
@@ -48,7 +48,7 @@ def a_mapped_scene_that_is_renamed_into_place_survives_its_machine(a, b, *_):
             equal((a / "scene").read_bytes().count(b"x"), size)
 
 
-@scenario
+@open_scenario("W49")
 def syncfs_saves_what_has_been_written(a, b, *_):
     with Actor(b, "frame = os.open('frame', O_WRONLY | O_CREAT)") as render:
         render.does("os.write(frame, b'x' * 9000), os.write(frame, b'x' * 9000), checked(libc.syncfs(frame))")

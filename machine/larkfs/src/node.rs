@@ -177,9 +177,6 @@ pub fn run(options: NodeOptions) -> Result<()> {
         }
     }
     let stopped = stop(&baton, &mut inbox, restart.is_some(), post.clone());
-    if stopped.is_ok() {
-        mount.note_all_saved();
-    }
     if let Some(replier) = restart.filter(|_| !inbox.is_told_to_stop()) {
         tracing::info!("restarting");
         mount.ask_for_new_keeper();

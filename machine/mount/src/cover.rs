@@ -18,8 +18,11 @@ pub fn cover(dir: &Path) -> io::Result<()> {
 
 /// Makes a mount that only the result leads to.
 pub(crate) fn mount_nowhere(source: &Path, kind: &str, options: &str) -> io::Result<OwnedFd> {
-    let context = mount::fsopen(kind, FsOpenFlags::FSOPEN_CLOEXEC)?;
+    let context = mount::fsopen("fuse", FsOpenFlags::FSOPEN_CLOEXEC)?;
     mount::fsconfig_set_string(&context, "source", source)?;
+    if let Some(subtype) = kind.strip_prefix("fuse.") {
+        mount::fsconfig_set_string(&context, "subtype", subtype)?;
+    }
     for option in options.split(',') {
         match option.split_once('=') {
             Some((name, value)) => mount::fsconfig_set_string(&context, name, value)?,

@@ -13,7 +13,6 @@ mod root;
 mod spiller;
 mod stand_in;
 mod sweep;
-mod trips;
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::os::fd::{AsFd, BorrowedFd, OwnedFd};

@@ -12,12 +12,13 @@ use std::thread;
 use io_uring::{IoUring, opcode, types};
 use rustix::event::{PollFd, PollFlags, poll};
 use rustix::io::Errno;
+use rustix::thread::{UnshareFlags, unshare_unsafe};
 
 use crate::MountError;
 use crate::attach::{negotiate, open_device};
 use crate::cover::mount_nowhere;
 use crate::linux::callers::this_thread;
-use crate::linux::leave_descriptors;
+use crate::linux::close_all_but;
 use crate::wire::abi::{Attr, AttrOut, FOPEN_DIRECT_IO, OpenOut, op};
 use crate::wire::{Device, Reply, Request};
 
@@ -51,13 +52,16 @@ fn position_after_write() -> io::Result<u64> {
 }
 
 /// Tells the file's path, and answers until it has been closed.
+#[expect(unsafe_code)]
 fn serve(tell: &mpsc::Sender<String>) -> Result<(), MountError> {
     // If the process is killed, the connection must end although another thread is still waiting for it.
-    leave_descriptors()?;
+    // SAFETY: this thread passes no descriptor to another, and is given none.
+    unsafe { unshare_unsafe(UnshareFlags::FILES) }?;
+    close_all_but([0, 1, 2])?;
     let device = open_device()?;
     let options = format!("fd={},rootmode=100000,user_id=0,group_id=0,allow_other", device.as_raw_fd());
     let (mount, device) = (mount_nowhere("trial".as_ref(), "fuse", &options)?, Device(Arc::new(device)));
-    negotiate(&device, None)?;
+    negotiate(&device)?;
     let _nobody_may_be_left =
         tell.send(format!("/proc/self/task/{}/fd/{}", this_thread(), mount.as_raw_fd()));
     let (attr, mut buffer) = (Attr { mode: libc::S_IFREG | 0o600, nlink: 1, ..Attr::default() }, Vec::new());

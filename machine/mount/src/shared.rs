@@ -71,10 +71,8 @@ pub(crate) struct Shared {
     pub uncut_calls: [AtomicU64; 16],
     /// The loan to a [writer](crate::streams).
     pub escorted: Hurried,
-    /// The last node that has ended with nothing unsaved.
-    pub last_saved_all: AtomicU64,
     /// For fields that a later release can add without a new [`Layout`].
-    spare: [AtomicU64; 11],
+    spare: [AtomicU64; 12],
     pub slots: Slots,
     pub notes: NoteTable,
 }

@@ -96,8 +96,8 @@ use crate::vnodes::Role;
 
 /// A direct write is split if its bytes lie in more pages of memory than this, or than the machine's own limit.
 const REQUEST_PAGES_MIN: u64 = 256;
-/// Every `sync` on the machine waits for the mount, also at a shutdown when the rest of the cluster has gone.
-pub const SYNCFS_TIME_MAX: Duration = Duration::from_secs(30);
+/// Every `sync` on the machine sends `SYNCFS`, also at a shutdown when the rest of the cluster has gone.
+const SYNCFS_TIME_MAX: Duration = Duration::from_secs(30);
 
 /// The flags of a `WRITE` that is no write-back.
 #[derive(Debug, Clone, Copy, Default, PartialEq, Eq)]
@@ -526,11 +526,7 @@ impl Vfs {
 
     /// Saves all that has been written on this machine.
     pub async fn syncfs(&self) -> Result<()> {
-        Ok(self
-            .host
-            .timeout(SYNCFS_TIME_MAX, self.client.commit_all())
-            .await
-            .map_err(|_| Error::Unusable)??)
+        Ok(self.host.timeout(SYNCFS_TIME_MAX, self.client.sync()).await.map_err(|_| Error::Unusable)??)
     }
 
     /// Whether the kernel may have split a write, and this is not its last piece.

@@ -76,7 +76,7 @@ pub async fn run(
 ) -> Result<Filled> {
     let (routes, (staged, staged_bytes, linked, directories, filled)) = (stale.routes(), Default::default());
     let disk = File::open(staging)?;
-    // Linux does not pass `syncfs` on to the server of a FUSE mount, and few find out for themselves.
+    // Linux does not pass `syncfs` on to the server of a FUSE mount.
     let is_fuse = rustix::fs::fstatfs(&disk)?.f_type == libc::FUSE_SUPER_MAGIC;
     let fill = Fill {
         source,

@@ -8,8 +8,6 @@ use std::thread;
 use rustix::fs::{AtFlags, Mode, OFlags, StatxFlags, makedev, open, openat, statx, syncfs};
 
 use crate::linux::callers::this_thread;
-use crate::linux::leave_descriptors;
-use crate::patience::is_gone;
 use crate::shared::Shared;
 use crate::table;
 
@@ -22,10 +20,6 @@ pub(super) enum OwnThread {
 }
 
 impl OwnThread {
-    pub fn is_running(self, shared: &Shared) -> bool {
-        Some(shared.keepers_threads[self as usize].load(SeqCst)).is_some_and(|it| it != 0 && !is_gone(it))
-    }
-
     pub fn spawn(
         self,
         shared: &'static Shared,
@@ -57,7 +51,5 @@ pub(super) fn find_root(shared: &Shared) -> Option<OwnedFd> {
 pub(super) fn write_pages(shared: &'static Shared) {
     let open_root =
         || openat(find_root(shared)?, ".", OFlags::DIRECTORY | OFlags::CLOEXEC, Mode::empty()).ok();
-    // No signal ends its wait for the flusher, which may be waiting for this process.
-    let write = move || _ = leave_descriptors().ok().and_then(|()| open_root()).map(syncfs);
-    let _or_the_sweep_does = OwnThread::WritingPages.spawn(shared, write);
+    let _or_the_sweep_does = OwnThread::WritingPages.spawn(shared, move || _ = open_root().map(syncfs));
 }

@@ -19,7 +19,6 @@ use super::remnants::{Remnants, spoil_write_backs};
 use super::root::write_pages;
 use super::spiller::Spiller;
 use super::sweep::Sweep;
-use super::trips::Trips;
 use crate::connection::Connection;
 use crate::linux::{caches, copies_write_backs};
 use crate::patience::{is_forsaken, is_gone};
@@ -40,7 +39,6 @@ pub(super) struct StandIn<'a> {
     dirty_lapse: u64,
     copies_write_backs: bool,
     remnants: Remnants,
-    trips: Trips,
     spiller: Spiller,
     /// Of the long writes in the spool.
     unspilled_bytes: usize,
@@ -56,7 +54,6 @@ impl StandIn<'_> {
             dirty_lapse: 0,
             copies_write_backs: copies_write_backs(),
             remnants: Remnants::default(),
-            trips: Trips::default(),
             spiller: Spiller::start(connection.clone())?,
             unspilled_bytes: 0,
         })
@@ -74,7 +71,6 @@ impl StandIn<'_> {
             self.remnants.forget_answered(self.connection);
         }
         let (mut waiting_bytes, mut write_backs) = (BTreeMap::new(), Vec::new());
-        let mut trips = Vec::new();
         let bytes_max = SPILLING_BYTES_MAX.min(UNSPILLED_BYTES_MAX + self.connection.backlog.bytes());
         let mut exceeds_share = |request: &Request| {
             let bytes = waiting_bytes.entry(request.header.uid).or_insert(0);
@@ -88,8 +84,6 @@ impl StandIn<'_> {
                 write_backs.push((slot, request));
             } else if shared.is_keepers(request.header.pid) {
                 self.answer_own(slot, &request);
-            } else if request.trips_wire() {
-                trips.push((slot, request));
             } else if is_in_the_way && matches!(slot.holder(), Holder::Node(_)) {
                 self.refuse_for_node(slot, &request);
             } else if slot.holder() != Holder::Spool {
@@ -114,7 +108,6 @@ impl StandIn<'_> {
                 self.refuse(slot, &request, Errno::IO);
             }
         }
-        self.trips.give_up_if_due(self.connection, trips);
         self.unspilled_bytes = waiting_bytes.values().sum();
         // A file's first becomes its anchor.
         write_backs.sort_by_key(|(_, request)| request.header.len);

@@ -4,7 +4,6 @@
 //! locked meanwhile. The node, whose memory the errands share, could then not read them. So each probe is a process with
 //! its own memory. They are forked from the **prober**, which is forked while the node is still small.
 
-use std::ffi::CStr;
 use std::fs::File;
 use std::io::{self, IoSlice, IoSliceMut, PipeReader, Write};
 use std::mem::{self, MaybeUninit};
@@ -18,7 +17,6 @@ use rustix::net::{
     SendAncillaryMessage, SendFlags, SocketFlags, SocketType, recvmsg, sendmsg, socketpair,
 };
 use rustix::param::page_size;
-use rustix::process::{Pid, WaitOptions, waitpid};
 
 use super::errands::close_all_but;
 use super::kept_pages::PAGE_BYTES;
@@ -145,7 +143,7 @@ fn list(file: OwnedFd, start: u64, shows_bytes: bool, page_bytes: usize, mut tel
 /// Runs `work` in a copy of this process, which shares what `flags` say. Another thread may have held a lock when the copy
 /// was made, so `work` must only make system calls.
 #[expect(unsafe_code)]
-pub(crate) fn fork(flags: libc::c_int, work: impl FnOnce() -> io::Result<()>) -> io::Result<i32> {
+fn fork(flags: libc::c_int, work: impl FnOnce() -> io::Result<()>) -> io::Result<()> {
     // SAFETY: with no stack and no `CLONE_VM`, the child goes on from here in its own memory, and never returns.
     unsafe {
         match libc::syscall(
@@ -158,24 +156,7 @@ pub(crate) fn fork(flags: libc::c_int, work: impl FnOnce() -> io::Result<()>) ->
         ) {
             -1 => Err(io::Error::last_os_error()),
             0 => libc::_exit(work().is_err().into()),
-            child => Ok(child as i32),
+            _ => Ok(()),
         }
     }
-}
-
-/// The same, in a process that takes no signals, and that nobody here need reap.
-#[expect(unsafe_code)]
-pub(crate) fn start_apart(name: &CStr, work: impl FnOnce() -> io::Result<()>) -> io::Result<()> {
-    let begin = || {
-        // SAFETY: the set of signals is ours.
-        unsafe {
-            let mut signals = mem::zeroed();
-            libc::sigfillset(&mut signals);
-            libc::pthread_sigmask(libc::SIG_BLOCK, &signals, ptr::null_mut());
-        }
-        rustix::thread::set_name(name)?;
-        fork(0, work).map(drop)
-    };
-    let parent = fork(0, begin)?;
-    Ok(retry_on_intr(|| waitpid(Pid::from_raw(parent), WaitOptions::empty())).map(drop)?)
 }

@@ -102,7 +102,6 @@ impl Session {
     fn record_loss(&self, file: &File, error: Error, authors: &BTreeSet<User>) {
         tracing::warn!(ino = %file.ino, "writes to a file have failed: {error}");
         self.host().meters().add("client_writes_failed", 1);
-        self.0.files.count_loss();
         if !larkfs_base::planted("losses-are-forgotten") {
             file.tenure.note_loss();
         }
