@@ -56,3 +56,8 @@ An audit of the limits called the rest of L33 a bug, and proposed to refuse ever
 | Hold the write-back until the caller finishes or is seen to wait for it | It may be waiting for another page, whose fill waits for this write-back. |
 
 **Tests.** The last three of `lab/kernel/tests/kernel/holes.rs`, of which the last is expected to fail.
+
+## That error was taken out again (N1153)
+An independent test made the same hole twice, with one thread and no fault, and stored a record's header there in between. It got `EIO` by the fourth hole, and lost its stores.
+By reading, the second call passes for the first, since the same thread sleeps in a call with the same arguments. That takes only plain use, and L33 takes a narrow race, so the old bug is the lesser. Both of its tests are now expected to fail.
+A cure must tell the two calls apart, as by putting the node's own `touch` in line for the inode's lock before the answer.

@@ -73,11 +73,6 @@ fn is_mostly(replaced: &[u8], copy: &[u8]) -> bool {
     2 * cleared().filter(|(old, new)| old == new).count() > cleared().count()
 }
 
-/// Whether `copy` has changed, and yet has some bytes that clearing `replaced` would have. They are stores if it has been cleared.
-fn is_in_doubt(replaced: &[u8], copy: &[u8]) -> bool {
-    replaced != copy && replaced.iter().zip(copy).any(|(old, new)| *old != 0 && old == new)
-}
-
 /// Whether a caller that clears this range would zero any of these bytes in a page that it keeps. They start at `offset`.
 fn would_clear_data(&Range { start, end }: &Range<u64>, offset: u64, bytes: &Rope) -> bool {
     let ends = [start..end.min(start.next_multiple_of(PAGE_BYTES)), start.max(end - end % PAGE_BYTES)..end];
@@ -390,9 +385,6 @@ impl Vfs {
             let unchanged = || runs_where(part.start, replaced, copy, u8::eq);
             if !is_held_up && hole.shown.borrow().iter().any(|it| it.contains(&page)) {
                 continue;
-            } else if is_held_up && !is_whole && hole.is_answered.get() && is_in_doubt(replaced, copy) {
-                tracing::warn!(ino = %pages.vnode().ino(), page, "stores into a hole cannot be told from the bytes that it replaces");
-                return Err(Error::Unusable);
             } else if is_held_up || is_whole {
                 // The caller has removed a whole page, so no program can store there again before a fill has shown the hole.
                 old.extend(unchanged());
