@@ -6,10 +6,12 @@
 
 **Cause.** A loan lasted for as long as a write came in each half millisecond, and one loan followed another without end.
 
-**Fix.** A machine's loans have an allowance: an eighth of the time, of which one second can be saved up (`mount/streams.rs`). A writer beyond it is an ordinary thread, and gets a loan of 20 ms in each 160.
+**Fix.** A machine's loans have an allowance: half of the time, of which a quarter of a second can be saved up (`mount/streams.rs`). A writer beyond it is an ordinary thread, and gets a loan of 20 ms in each 40.
 
 **Rejected.** Demanding more writes in each interval only makes the program write more often, and it keeps the rest of the core. An allowance for each user bounds nothing on a machine with many.
 
-**Cost,** reasoned and not timed. A save of 20 MB in calls of 4 KiB takes 0.15 s, and a node at the peak spends about 6% of its time in saves, so neither meets the allowance. A save in small calls that lasts for over a second goes on at nearly the speed that it had with no loan, which is up to twice as slow. One program can use the allowance up for all on its machine.
+**Cost.** The allowance was first an eighth, with a second in hand. We had reasoned that a node at the peak spends 6% of its time in saves, but the benchmark's artists spend over a quarter.
+On a quiet machine, three runs of the peak then had a p99 of 197, 222 and 202 ms, against 120, 147 and 183 before, and only the saves in small calls were slower. Half is what an ordinary thread gets beside one other.
+A save in small calls that lasts for over half a second loses half of what the loan gains it. One program can use the allowance up for all on its machine.
 
-**Test.** The scenario `a_writer_that_computes_between_its_writes_gets_little_of_a_core_in_real_time` allows 1.7 s. The figures above are those of its loop, run by itself. On cores that are full already the older program lent less, 0.4 to 1.9 s, so there the test could miss the bug.
+**Test.** The scenario `a_writer_that_computes_between_its_writes_gets_at_most_half_a_core_in_real_time` allows 1.7 s. The figures above are those of its loop, run by itself. On cores that are full already the older program lent less, 0.4 to 1.9 s, so there the test could miss the bug.

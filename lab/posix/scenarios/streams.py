@@ -257,7 +257,7 @@ def a_writer_that_has_stepped_back_or_would_be_killed_gets_no_escort(_, b, *__):
 
 
 @real_time_scenario
-def a_writer_that_computes_between_its_writes_gets_little_of_a_core_in_real_time(a, *_):
+def a_writer_that_computes_between_its_writes_gets_at_most_half_a_core_in_real_time(a, *_):
     def write():
         become_ordinary()
         with opened(a / "f", "wb") as file:
@@ -269,8 +269,8 @@ def a_writer_that_computes_between_its_writes_gets_little_of_a_core_in_real_time
                 while time.thread_time() < used + 0.0001:
                     pass
                 lent += (priority() < 0) * (time.thread_time() - used)
-        # The allowance is a second, and an eighth of the time that passes.
-        assert lent < 1.1 + (time.monotonic() - began) / 8, f"it has computed for {lent:.1f} s in real time"
+        # The allowance is a quarter of a second, and half of the time that passes.
+        assert lent < 0.35 + (time.monotonic() - began) / 2, f"it has computed for {lent:.1f} s in real time"
 
     finish(start(write))
 

@@ -28,9 +28,9 @@ const WATCH_INTERVAL: Duration = Duration::from_micros(500);
 /// A loan runs out by itself, in case the node freezes. A longer stream gets one after another.
 const LOAN_TIME_MAX: Duration = Duration::from_millis(20);
 /// In the long run, a machine lends one part in so many of its time.
-const TIME_PER_LENT_TIME: u32 = 8;
-/// What it can have saved up. That is enough for about 100 MB in calls of 4 KiB.
-const ALLOWANCE_MAX: Duration = Duration::from_secs(1);
+const TIME_PER_LENT_TIME: u32 = 2;
+/// What it can have saved up. With what it earns meanwhile, that is enough for about 50 MB in calls of 4 KiB.
+const ALLOWANCE_MAX: Duration = Duration::from_millis(250);
 /// Finding a writer's core costs about as much as a write, and may be futile.
 const WRITES_PER_LOOK: u32 = 8;
 
