@@ -10,7 +10,7 @@ import time
 
 from actors import Actor
 from mappings import Mapping
-from scenario import down, equal, fails, finish, open_scenario, main, opened, save, scenario, sent, sh, start
+from scenario import down, equal, fails, finish, main, open_scenario, opened, save, scenario, sent, sh, start
 
 
 @scenario

@@ -150,8 +150,14 @@ fn new_bytes_can_be_stored_into_a_hole_whose_caller_is_held_up() {
 #[test]
 fn an_old_byte_among_them_is_not_lost_in_silence() {
     for is_recent in [false, true] {
-        assert!(store_into_cleared_end(is_recent, &[7]).is_none_or(|it| it == [7, 0, 0, 0]), "the stores are lost");
-        assert!(store_into_cleared_end(is_recent, &[1, 7, 2, 3]).is_none_or(|it| it == [1, 7, 2, 3]), "the stores are lost");
+        assert!(
+            store_into_cleared_end(is_recent, &[7]).is_none_or(|it| it == [7, 0, 0, 0]),
+            "the stores are lost"
+        );
+        assert!(
+            store_into_cleared_end(is_recent, &[1, 7, 2, 3]).is_none_or(|it| it == [1, 7, 2, 3]),
+            "the stores are lost"
+        );
     }
 }
 
