@@ -1989,7 +1989,7 @@ The same model judged these, by reading, and added the rows after the second.
 | `lock_crowds.rs` | A turn has 25 ms, and not 28. Its requests and recalls are held to those of a small crowd, and not to a fixed budget. | As strict about growth with the crowd. A cost that rose in both crowds would show only in the time. |
 
 ## An append that stalls (J18)
-`an_append_that_stalls_for_too_long_does_not_succeed_in_two_parts` and the open `an_append_that_stalls_for_too_long_is_whole` made the same run. They are now one test, `an_append_that_stalls_for_long_is_whole`, which demands what both did, and must pass. Verdict: to be checked.
+`an_append_that_stalls_for_too_long_does_not_succeed_in_two_parts` and the open `an_append_that_stalls_for_too_long_is_whole` made the same run. They are now one test, `an_append_that_stalls_for_long_is_whole`, which demands what both did, and must pass. Its verdict is [below](#verdicts-on-the-changes-since-41b98ee4).
 
 ## An eviction by the host
 | Test | Change | Verdict |
@@ -2017,11 +2017,11 @@ A busy guest still counts instructions. But a host that stalls an idle guest for
 
 `elections_die_down_although_all_connections_stay_slow` has since gained the bound of 11 for each seed that its verdict proposes. Its limit on the mean is unchanged.
 
-`a_change_that_waits_for_long_is_sent_once` demanded the endless wait that made [N982](bugs/N980-N981-N982-N983-finds-beside-the-crowds.md). It now allows exactly one copy, in the same wait of 14 s, in which a copy every 6 s would make two. **That is looser by one copy, and nobody else has judged it.**
+`a_change_that_waits_for_long_is_sent_once` demanded the endless wait that made [N982](bugs/N980-N981-N982-N983-finds-beside-the-crowds.md). It now allows exactly one copy, in a wait in which a copy every 6 s would make two. Its verdict is [below](#verdicts-on-the-changes-since-41b98ee4).
 
-L18's case `copy_waits` failed once in `make test`. It had `forget` run for two stopped nodes as soon as status said `degraded`, and ignored the refusal for the second, which still counted as up 3 s later. It now waits until each is forgotten, and demands the same afterwards. Why the second was so late is not traced, and nobody else has judged the change.
+L18's case `copy_waits` failed once in `make test`. It had `forget` run for two stopped nodes as soon as status said `degraded`, and ignored the refusal for the second, which still counted as up 3 s later. It now waits until each is forgotten, and demands the same afterwards. Why the second was so late is not traced. Its verdict is [below](#verdicts-on-the-changes-since-41b98ee4).
 
-Three tests of stores to mappings have changed. The verdict on each is **to be checked**.
+Three tests of stores to mappings have changed. Their verdicts are [below](#verdicts-on-the-changes-since-41b98ee4).
 - `both_have_the_page` demanded that the later of two stores wins, in both orders, and was marked as a limit. `stores_to_the_same_bytes.py` replaces it, and demands that the file holds the last store that was confirmed. So it allows an error, which the old one did not.
 - `open_beside_a_storer.py` keeps its program within 256 pages of what is saved, and stops opening at half of the file, and not three quarters. It still shows [N629](bugs/N629-an-open-waits-beside-a-storer.md) without the fix, in two runs of three.
 - K52's test in `turns.rs` stores after the other machine's `open`, since it had stopped showing its bug.
@@ -2029,3 +2029,44 @@ Three tests of stores to mappings have changed. The verdict on each is **to be c
 `the_doctor_needs_no_options` in `packaging/test` failed on every virtual machine, since the doctor has a note for those. It now allows that one subject with that one grade, and nothing else.
 
 `gale_check.py` excused every look that went backwards by a mapping, a copy or `getcwd`, and `gale.py` did not count what such a look had seen. Both excuses are gone. A run of 228,576 calls with six faults then had no such look. A pause of 0.3 s at the right moment does show one, which is N1001.
+
+## Verdicts on the changes since 41b98ee4
+An independent review, by a model that wrote none of them, read the whole difference and the two changes before it that had no verdict. It ran nothing.
+
+### Changes that were listed
+| Test | Change | Verdict |
+|---|---|---|
+| `a_change_that_waits_for_long_is_sent_again_only_once` | The manager must get exactly one copy, and not none. The disks take 13 s, and not 7, which the note above had left out. | **Looser by one copy,** since the product now sends it. The old demand was the cause of N982. The count is still exact, and the longer wait is what tells one copy from a copy every 6 s. |
+| L18, `copy_waits` | Each `forget` is repeated for up to 90 s, and must succeed. Before, each ran once and its status was ignored. | As strict about L18, whose demands come afterwards and are the same. **Looser about time:** a node that never started may count as up for 90 s. The repeats hide the delay of 3 s, which is still untraced. |
+| J18, `an_append_that_stalls_for_long_is_whole` | Two tests of one run are one. | Stricter. The shared function still refuses a torn record that has succeeded, and the call must now succeed too. |
+| N84, `both_have_the_page` | `stores_to_the_same_bytes.py` replaces it. Either `msync` may fail, but not both, and the file must hold the last confirmed store whole. | **Looser in what it demands:** the later store may lose, with any error. With `killed`, a killed job's store may win over a live one's. Stricter as a gate, since the old one was a limit that could always fail. No silent loss passes. |
+| N629, `open_beside_a_storer.py` | Its program stays within 256 pages of what is saved. Opens stop at half of the file, and not three quarters. It is now marked `fixed`. | **Looser,** in its load and in its bound: an `open` may now outlast half of the program's run, and not a quarter. It catches the old fault in two runs of three. The old load is what real programs do, and is now in no test, while N1081 has none. It should come back as N1081's case. The model's new test does force the cause that was fixed. |
+| K52, `a_mapping_reaches_a_truncation_that_was_made_beside_dirty_pages` | It stores after the other machine's opens. | Stricter. The demand is the same, and the page is now dirty at the truncation, as its name says. |
+| `the_doctor_needs_no_options` | It allows a note on the subject `machine`. | **Looser by that note,** and soundly: the old test was wrong on a virtual machine. The doctor has only that one finding on the subject. It would now pass on a physical machine too. |
+| `gale.py`, `gale_check.py` | Looks by a mapping, a copy or `getcwd` may no longer go backwards. | Stricter. No excuse was added. |
+
+### Changes that were not listed
+| Test | Change | Verdict |
+|---|---|---|
+| N974, `store_saves_part_of_a_killed_write.py` | It waits until the write is in the pages, and then kills, where it had slept. It judges three kills, and not ten, or one if 20 tries give no more. It gains `queued` and `sent`, and loses `control`. | Stricter about N974: the same two outcomes are allowed, and each kill is forced. **Looser beside it:** a write that has waited before it reached the pages is no longer judged, and there are fewer kills. |
+| J2, `input_into_dropped_pages.py`, which is newer than 41b98ee4 | A silent loss passes if `mount_recoveries_total` has risen meanwhile. | **Looser.** A lapse is L13, which has its own open case. But the run then gives 0, and not 2, so it counts as clean. The program under test decides, and that meter also rises when a growth is barred with no lapse. Such a run should give 2. |
+| W49, `syncfs_then_a_crash.py` | Seven forms replace one. The other nodes are paused for 3 s, where its own was cut off for 10. It overwrites, where it had lengthened the file. | Stricter: it was a limit, and a call that succeeds must still have saved all. The scenario keeps the lengthening writes. `store` passes if the call fails, so it does not show that a `syncfs` saves stores. A cut is no longer tried. |
+| `all_lines_together_have_a_bound` | It queues looks at calls, and not touches. | As strict about the sum. The next test holds errands on files to their new, lower bound. |
+| `a_witness_is_not_held_to_the_write_back_of_its_successor` | It asks which page has changed, and not which have checksums. | As strict. The first two pages would be found before the third. |
+| The model of Linux | It keeps witnesses, follows write-backs as Linux does, and has 16 threads for a file's raises. | Stricter. Each can make an older test fail, and none excuses anything. |
+| The same | It tells the node exactly which threads hold a page, writes replies at once, and sends no descriptor. | As strict for the older tests. **Kinder than Linux** for the new ones: it cannot show what the search for W15's readers misses. |
+| `crowded_sweeps.py`, `children_hold_up_a_later_save.py`, `restart_loses_a_lock.py` | Each gains a form. | Stricter. The former forms have the same steps and bounds. |
+| `dependents.rs`, `jobs.rs` and the kernel of the fs tests; `guesses.rs`; two tests in the manager's `tokens.rs` | They follow changed types and signatures. | As strict. No step or demand has changed. |
+| `thousands.rs`, `kills.rs` and `crash_with_unsaved_files.py`, which are newer than 41b98ee4 | They share their steps, and gain tests. A job's second write goes to another byte. | As strict. No bound has changed. |
+| N793, `restore_misses_wider_rights.py` | It gains four forms, and its two are marked `fixed`. | Stricter. Those two have the same steps and demand. |
+| `requests.rs` | Two tests share their steps with new, open ones. | As strict. The bound of seven crashes and the spoilt bytes are the same. |
+| `a_save_waits_for_a_slow_store_that_it_cannot_go_round`, which is newer than 41b98ee4 | It was rewritten twice. Two stores are now off, where the draft filled the disks. | As strict in its demand. **Looser than the draft in its reach:** no test has the wait on full disks, which the manual names. |
+| `a_machine_that_is_rolled_back_with_its_memory_does_not_vote`, also newer | Deleted, since it passed without its fix. | No loss of strictness. But nothing shows the harm of such a vote, and why it passed is not known. |
+| The simulated world | It can suspend a machine and roll it back. | As strict. No older test does so. |
+
+### Marks
+| Marks | Change | Verdict |
+|---|---|---|
+| L8, L13, three cases and a scenario of W3, K52, N177, N314, W5, W37 | From `limit` to `open`. | Stricter, a little: each is now expected to show its bug, and has a row among the known issues. Only K52's steps have changed. |
+| W49's scenario, N813, five cases of N627 | From `limit` or `open` to `fixed`. | Stricter. They are unchanged, and must pass. |
+| N631, N660, N661, N664, N666, N668, N669, N700 | From `open` to `fixed`. | Stricter, with the same steps and bounds. Those whose counts are recorded have had five clean runs, where CONTRIBUTING.md asks for 50, and `make test` runs none of them. N669's pause has passed only with its processes held to 8,000 threads. |

@@ -62,3 +62,39 @@ A further model that wrote none of the product read these against `mm/filemap.c`
 | N375 | [Linux drops a later page's error](bugs/N375-a-read-ended-short.md). | **It holds.** `filemap_read` returns what it has copied, and `fuse_short_read` runs only for a reply with no error, so no end of the file is made up. A node that starts on an empty disk [does it too](promise-checks.md#finds). |
 | N301 | [A manager of 0b44131a frees segments without asking](resizers-that-outlast-a-node.md). | **It holds** while such a node can become the manager. That release does take a note that it cannot decode for an empty cell, so the other half was rightly cured. |
 | N314 | [Neither kernel's size can rise before its own append is answered](inode-lock.md). | **It holds in part.** Of two such appends, one must be answered first, since `fuse_perform_write` raises the size only at its end. The node also gives up beside another machine's plain save, where there is no circle. That is a choice, which spares a message. |
+
+## A fifth reading
+An independent review, by a model that wrote none of them, read the entries that have been added, widened or left behind since 41b98ee4. It read the journal's arguments, and not Linux's source, and ran nothing.
+A true limit needs a proof, or a real attempt that has failed. That a cure has a price is not enough.
+
+### True limits
+| Entry | Why |
+|---|---|
+| W5, for mappings | Proved. A load makes no call, and its program may run before any other. No test shows this part, since W5's is about `read`. |
+| N212, for pages | Proved, as before. The part about stores has rightly gone. |
+| K11 | A local disk does the same. The entry has only become narrower. |
+| N370, between machines that are present | **By an attempt, and not by its proof.** The two stores send the same page only because both machines have it, and one owner for such pages would order them. That [was built](bugs/N605-a-crash-amid-a-truncation-undid-a-store.md), and lost direct input beside a mere reader. What is left is still a confirmed store that is undone in silence, and the entry's heading speaks only of an absence. |
+| L18, without its exception | Proved, as before. The exception (N1120) and the rollback with memory (J5) are rightly bugs again. |
+| K7 | The entry has become narrower. To wait for a store that may have hung [was built](bugs/K7-a-save-did-not-survive-two-losses.md#a-store-that-is-merely-slow-j4), and broke P17. |
+| `sync`, for having no result | Proved. The call returns nothing. |
+| J2, for another machine's write | The page must go, or it would show old bytes, and Linux drops it whether or not it is pinned. The loss is reported. No test is marked as this limit. |
+
+### Not shown to be limits
+| Entry | The gap |
+|---|---|
+| W15, the rest | **A bug.** Timers of 1 s and 100 ms still end in wrong bytes. Waiting for every stalled thread would cover registered files, and [was left for its price](bugs/W15-zeroes-during-a-clean-stop.md). A node could refuse a kernel that lacks `schedstat`. Nothing was tried for a reader that sleeps for memory. Its `limit` case, `unrelated_sender.py`, has readers with descriptors, which the fix is meant to find, so it shows none of this. |
+| `sync`, for giving up after 30 s | **A bug, by choice.** A timer turns unsaved writes into a call that returns as usual. It could wait, as for a hard NFS mount, and the price is a shutdown that hangs. |
+| S2, as widened | **A bug.** Both new waits were bounded, by 1 s and 10 s, until the fixes of W15 and J18. They are a fair price for right bytes, but no proof, and S2 was no limit before. The entry also says too little. An append stands still with a buffer that never comes, with no starved thread, and other machines' reads then wait too. A short direct read holds up growth as well ([N813](bugs/N813-a-direct-read-goes-on-in-the-pages.md)). |
+| L33 | **Not shown.** The new `EIO` drops stores that a local disk keeps. [Three cures](bugs/L33-stores-into-a-new-hole-were-lost.md) were weighed, and none was built. It belongs with L33's row among the known issues. `EOPNOTSUPP` loses nothing, and is an answer that `fallocate` may give. |
+| J2, for a shortening and for a write through `O_WRONLY` on the same machine | **Not shown.** A local disk loses nothing there. The second drop comes from the choice to make such handles direct. The witnesses hold the input, and no attempt was made to save it where nobody else has written. |
+| Holders of a lost lock, for a descendant that is stuck in `munmap` or `execve` | **In part.** Its mappings cannot be read just then, and to pass it over could undo a save. To drop all of that user's stores after 2 s is the price of N212's fix, and nothing else was tried. |
+| W18 | **In part,** as before. It is a limit of a mount that does not read the ring, and the former mount passed. Its silent half, L8, is rightly a bug again. |
+
+### What docs/semantics.md now promises less
+| Sentence | What it narrows | Its row among the known issues |
+|---|---|---|
+| After two stores to one byte, "the other machine's stores to that page are dropped". | P6, which keeps all stores to different bytes of a page. Those go too, even another program's that raced with nobody. | None |
+| After that, "mappings go on working", and `close` fails only "until an `fsync` has". | The rule under P7 that the descriptors of dropped writes fail for good. It had one such exception, for an unlock with no room. | None |
+| `sync` and `syncfs` "give up" after 30 s, and `syncfs` "can also give `EIO` needlessly". | The rule that calls wait for a cluster that is out of reach, and P16's list of errors. Both calls saved nothing before, so this is a gain all the same. | None |
+
+The other new sentences narrow nothing, or name their row.
