@@ -2070,3 +2070,5 @@ An independent review, by a model that wrote none of them, read the whole differ
 | L8, L13, three cases and a scenario of W3, K52, N177, N314, W5, W37 | From `limit` to `open`. | Stricter, a little: each is now expected to show its bug, and has a row among the known issues. Only K52's steps have changed. |
 | W49's scenario, N813, five cases of N627 | From `limit` or `open` to `fixed`. | Stricter. They are unchanged, and must pass. |
 | N631, N660, N661, N664, N666, N668, N669, N700 | From `open` to `fixed`. | Stricter, with the same steps and bounds. Those whose counts are recorded have had five clean runs, where CONTRIBUTING.md asks for 50, and `make test` runs none of them. N669's pause has passed only with its processes held to 8,000 threads. |
+
+W49's script and scenario are again as they were at 41b98ee4, and are marked `open`, since their fix was taken out. So is `an_old_byte_among_them_is_not_lost_in_silence`, for L33. J31's new scenario follows its allowance, which went from an eighth to a half: it allows 2.85 s of 5, where the bug took 3.45. Nobody else has judged these.

@@ -98,3 +98,5 @@ A true limit needs a proof, or a real attempt that has failed. That a cure has a
 | `sync` and `syncfs` "give up" after 30 s, and `syncfs` "can also give `EIO` needlessly". | The rule that calls wait for a cluster that is out of reach, and P16's list of errors. Both calls saved nothing before, so this is a gain all the same. | None |
 
 The other new sentences narrow nothing, or name their row.
+
+After those verdicts, the saving of `sync` and the error for stores into a hole were taken out again, so W49 and L33 are among the known issues. S2 has moved there too, and the two narrowings by colliding stores are N1082. What is left of W15 is still among the limits, against its verdict.

@@ -34,7 +34,7 @@ def root_scenario(function):
     print(f"SKIPPED {function.__name__}: needs root", file=sys.stderr)
 
 
-def open_scenario(bug, if_it_passes="STALE MARK"):
+def open_scenario(bug):
     """It is expected to fail, and is listed at the end of `make test`."""
     def mark(function):
         @functools.wraps(function)
@@ -43,14 +43,10 @@ def open_scenario(bug, if_it_passes="STALE MARK"):
                 function(*mounts)
             except AssertionError:
                 return print(f"EXPECTED FAILURE {bug} {function.__name__}", file=sys.stderr)
-            print(f"{if_it_passes} {bug} {function.__name__}", file=sys.stderr)
-            assert if_it_passes != "STALE MARK" or "LARKFS_STRICT_MARKS" not in os.environ, "take its mark off"
+            print(f"STALE MARK {bug} {function.__name__}", file=sys.stderr)
+            assert "LARKFS_STRICT_MARKS" not in os.environ, "take its mark off"
         return root_scenario(run)
     return mark
-
-
-def limit_scenario(limit):
-    return open_scenario(limit, "NOT SHOWN")
 
 
 def real_time_scenario(function):
