@@ -18,3 +18,5 @@ For a killed write in hand, N974's fix avoids both by taking all of it as stores
 
 ## Tests
 One each in `lab/kernel/tests/kernel/remnants.rs` and `kills.rs`, which are expected to fail.
+
+The model's test of N1071 began to pass with N1130's fix, and has lost its mark. An independent test of that fix showed the bug by a quota, and `writes/refused_write_undoes_a_store.py` is that case.

@@ -86,7 +86,6 @@ fn a_store_to_another_page_does_not_make_it_take_effect() {
 }
 
 /// The node is away at the kill, so the write must not land.
-#[larkfs_bugs::open(N1071, "the store is lost")]
 #[test]
 fn a_write_that_fails_loses_no_store_that_it_has_overwritten() {
     let (world, [there, .., here]) = cluster_with(Settings { is_recent: true, ..Settings::default() });
