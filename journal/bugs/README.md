@@ -544,6 +544,7 @@ The *first audit of the code* is the [hostile reading of `d214d2e`](../open-bugs
 - [N726](N726-a-copy-is-refused-after-a-stop.md): `copy_file_range` gives `EPERM` after a clean stop and start.
 - [N1021](N1021-emptying-a-log-stalled-it.md): Emptying a shared log stalled its users, and a `read` gave `EINTR`. A narrow form is open.
 - [N1003](N1003-a-restart-forgot-direct-handles.md): A restart gave `SIGBUS` to the reader of a growing file.
+- [N1152](N1152-truncations-hung-after-a-crash.md): Truncations hung for good after a crash.
 - [N1004](N1004-a-restart-forgot-second-tries.md): A restart gave `ESTALE` to a move of a directory.
 - [N1000](N1000-an-ended-stranger-fails-a-lock.md): A job that ends while its node is down fails another's locked file. It is open.
 - [N1001](N1001-sendfile-lacks-an-append-that-was-read.md): `sendfile` ends before an append that another machine has read. It is open.

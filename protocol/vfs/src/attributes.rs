@@ -4,6 +4,7 @@ use std::cell::LazyCell;
 use std::pin::pin;
 use std::time::Duration;
 
+use futures::future::{Either, select};
 use larkfs_base::Bytes;
 use larkfs_fs::{
     ACCESS_ACL, Attr, CAPABILITY_XATTR, Capability, Kind, Refusal, Revocation, SetAttr, Usage, XattrMode,
@@ -147,7 +148,12 @@ impl Vfs {
             }
             // The size may be waiting for the inode's lock, which an `lseek` has.
             let may_be_in_the_way = pages.writing.strays.is_size_held();
-            match self.kernel.system_call(origin).await {
+            // Others may be waiting for a question that `settled` has put to the manager, so it must go on meanwhile.
+            let call = match select(&mut settled, self.kernel.system_call(origin)).await {
+                Either::Left((settled, _)) => return settled,
+                Either::Right((call, _)) => call,
+            };
+            match call {
                 SystemCall::Seek => return self.in_safe_hands(vnode, settled).await,
                 // The save that has moved the end is still waiting for this.
                 SystemCall::UNSEEN if may_be_in_the_way && self.has_caught_up(&pages) => return Ok(attr),

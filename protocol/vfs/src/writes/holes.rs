@@ -189,7 +189,9 @@ impl Vfs {
         {
             looks = if self.may_await_truncation(pages) { looks + 1 } else { 0 };
             // An old page that is still there has none of those saves.
-            if looks > 0 && self.kernel.has_page(vnode, *self.kernel_sizes(vnode).start()).await {
+            let has_page = || self.kernel.has_page(vnode, *self.kernel_sizes(vnode).start());
+            // The look can wait for a question that `raised` has put to the manager, so that must go on meanwhile.
+            if looks > 0 && !matches!(select(&mut raised, has_page()).await, Either::Right((false, _))) {
                 break;
             } else if looks > LENGTHENING_LOOKS_MAX {
                 return Err(Error::Interrupted);
