@@ -55,7 +55,8 @@ impl Locks {
             !is_no_memory(file) && self.files.present_and_former_mappers(file).next().is_some()
         };
         let memory = self.files.file(locked).filter(is_memory).map(|it| it.ino);
-        if memory.is_none() && !self.files.has_mapped(is_no_memory) {
+        let has_parted = || self.files.parted().iter().any(|it| is_no_memory(it));
+        if memory.is_none() && !self.files.has_mapped(is_no_memory) && !has_parted() {
             return written;
         }
         let own = OptionFuture::from(memory.map(|it| self.session.collect_stores(it)));
@@ -71,8 +72,7 @@ impl Locks {
     }
 
     async fn await_others_pages(self) {
-        let parted =
-            self.files.mapped().into_iter().filter(|it| is_no_memory(it) && it.tenure.has_parted.get());
+        let parted = self.files.parted().into_iter().filter(|it| is_no_memory(it));
         join_all(parted.map(|it| self.writer.await_others_pages(it.ino))).await;
     }
 

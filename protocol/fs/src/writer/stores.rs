@@ -35,7 +35,14 @@ pub(super) const CHARGE_PER_BYTE: usize = 8;
 type Page = (u64, StoredPage);
 
 impl Writer {
-    pub async fn write_stores(&self, ino: Ino, offset: u64, old: Option<Bytes>, new: Bytes) -> Result<()> {
+    pub async fn write_stores(
+        &self,
+        ino: Ino,
+        offset: u64,
+        old: Option<Bytes>,
+        new: Bytes,
+        may_race: bool,
+    ) -> Result<()> {
         assert!(old.as_ref().is_none_or(|old| old.len() == new.len()));
         let (host, file) = (self.session.host(), self.files.file(ino).ok_or(Error::BadHandle)?);
         if !self.files.may_be_mapped_for_writing(ino) {
@@ -44,7 +51,7 @@ impl Writer {
                 .fail_next_unlocks(&file, &failed.filter_map(|it| Some(User::new(it.user?.uid))).collect());
             return Err(Error::WritesLost);
         }
-        let is_original = old.is_some() && !self.session.may_be_overtaken(&file);
+        let is_original = may_race && old.is_some() && !self.session.may_be_overtaken(&file);
         // The kernel does not say who has stored. It was somebody who has the file open for reading and writing.
         let check_mappers = || {
             self.session.sync_lease();

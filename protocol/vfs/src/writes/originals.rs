@@ -5,12 +5,15 @@
 
 use std::cell::{Cell, RefCell};
 use std::collections::BTreeMap;
+use std::ops::Range;
 use std::rc::Rc;
 
 use larkfs_base::{Bytes, Ino};
 use larkfs_fs::{Client, Handle, PinnedPages, Result};
 
 use super::Turns;
+use super::partings::without;
+use super::stores::Stores;
 use crate::pages::PAGE_BYTES;
 
 const PAGE: usize = PAGE_BYTES as usize;
@@ -22,6 +25,8 @@ pub(crate) struct Originals {
     is_exact: Cell<bool>,
     /// The pages that have been written back since, by offset.
     taken: RefCell<BTreeMap<u64, Bytes>>,
+    /// How many write-backs had arrived when way was last made, and which bytes those covered that had no answer yet.
+    stuck: RefCell<(u64, Vec<Range<u64>>)>,
     turn: Turns,
 }
 
@@ -55,6 +60,18 @@ impl Originals {
     pub fn unpin(&self) {
         self.pinned.take();
         self.taken.take();
+        self.stuck.take();
+    }
+
+    pub(super) fn note_way_made(&self, stores: &Stores) {
+        self.stuck.replace((stores.arrived(), stores.unanswered()));
+    }
+
+    /// Whether the stores in this write-back are later than the other machine's. A store waits while its page is being
+    /// written back, so that is so for a page that was stuck.
+    pub(super) fn follows_parting(&self, number: u64, bytes: Range<u64>) -> bool {
+        let (arrived, stuck) = &*self.stuck.borrow();
+        number > *arrived && without(Vec::from([bytes]), stuck.clone()).is_empty()
     }
 
     pub(super) async fn read(

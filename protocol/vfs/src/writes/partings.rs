@@ -27,7 +27,7 @@ impl Vfs {
         // Way has been made already, unless a page has been filled since.
         pages.await_answers(&WHOLE_FILE).await;
         if writing.originals.are_pinned() {
-            return;
+            return writing.originals.note_way_made(&writing.stores);
         }
         let swept = self.detach(self.sweep_with_stores(&pages, WHOLE_FILE)).shared();
         let has_gone_round = async {
@@ -45,6 +45,7 @@ impl Vfs {
             writing.copies.forget(&WHOLE_FILE);
             let handle = pages.any_handle().map(Fh::handle);
             let let_go = writing.originals.pin(&self.client, pages.vnode().ino(), handle).await;
+            writing.originals.note_way_made(&writing.stores);
             self.host.spawn(swept.clone().map(|()| let_go()));
         };
         select(swept.clone(), pin!(has_gone_round)).await;
