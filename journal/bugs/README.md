@@ -65,6 +65,7 @@ The *first audit of the code* is the [hostile reading of `d214d2e`](../open-bugs
 - [N83](N83-later-write-outlives-a-dropped-one.md): A later write outlives a dropped one.
 - [N84](N84-earlier-write-lands-on-a-later-save.md): An earlier write lands on a later save, with no fault.
 - [N84, L28](N84-L28-two-machines-store-to-one-byte.md): Of two machines' stores to one byte, one was lost in silence.
+- [N1150, N1151](N1150-N1151-old-pages-after-a-parting.md): After another machine's `munmap` or exit, a store was dropped, and a lock's next holder loaded old bytes.
 - [N212](N212-a-lost-locks-child-stored-through-a-strangers-descriptor.md): A lost lock's child stored through a stranger's descriptor.
 - [N85](N85-returning-node-reads-doomed-writes.md): A returning node reads writes that are about to be dropped.
 - [N86](N86-interleaved-rows-are-dropped.md): Writes between many ranges of another machine are dropped.
