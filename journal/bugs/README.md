@@ -540,7 +540,6 @@ The *first audit of the code* is the [hostile reading of `d214d2e`](../open-bugs
 - [N1070, N1071](N1070-N1071-what-a-failed-write-does-to-stores.md): A failed write to a page with unsaved stores is saved in part, or undoes them. They are open.
 - [N177, W52, W37, N314](N177-W52-W37-N314-cached-writes-and-the-lock.md): A cached write can be seen and then not, or out of its place. They are open, and one cure gave `SIGBUS` in plain use.
 - [J2, L13](J2-L13-direct-input-was-lost-in-silence.md): Direct input into a mapping was lost in silence. It still is in an absence.
-- [N963](N963-a-restart-refuses-a-page.md): A restart gives `SIGBUS` for a page that never changed. It is open.
 - [N871, N872](N871-N872-the-bar-refused-needlessly.md): The bar refused calls that could have waited.
 - [N726](N726-a-copy-is-refused-after-a-stop.md): `copy_file_range` gives `EPERM` after a clean stop and start.
 - [N1021](N1021-emptying-a-log-stalled-it.md): Emptying a shared log stalled its users, and a `read` gave `EINTR`. A narrow form is open.
