@@ -19,3 +19,5 @@ The files that have had a parting commit are now listed apart from the mapped on
 A spared store is not checked against a further parting commit that comes before its own, and wins in silence. A bare `munmap` or exit still leaves old bytes for a moment (W2).
 
 **Tests.** `writes/store_after_a_parting.py`, also with `locked`. Each failed without the fix, and has had only 10 runs with it, on one kernel.
+
+What is left is listed as N1154.
