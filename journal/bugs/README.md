@@ -515,6 +515,7 @@ The *first audit of the code* is the [hostile reading of `d214d2e`](../open-bugs
 - [N1041](N1041-a-third-machine-shut-the-window.md): Calls that waited for a slow machine held up their node's other calls.
 - [N1042, N1043](N1042-N1043-a-moved-file-keeps-its-quota.md): An open file keeps the quota of its former directory.
 - [N1044](N1044-a-fill-waited-for-a-notice-behind-its-own-page.md): A machine that appended to a log and followed it hung.
+- [N1155](N1155-an-unlock-noted-its-range-again.md): An unlock noted its range again for a moment.
 - [N1040](N1040-movers-queued-behind-their-own-waiters.md): After a failover, directories moved once in 6 s.
 - [N983](N983-a-restart-marked-every-open-file.md): A restart marked every file that was open with `O_RDWR`.
 - [N940](N940-status-hid-standstills.md): Status said only `ok` while calls stood still for minutes.

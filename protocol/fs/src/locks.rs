@@ -308,8 +308,9 @@ impl Locks {
         }
         // Under a later lease it is enough not to ask for the range again.
         let mut unlocked = Ok(());
+        // It must outlast the range, or that would be noted again for a moment.
+        let _noted = held_under.map(|_| self.note_less(file, owner, |it| it.cut_out(&range)));
         if held_under.is_some() {
-            let _noted = self.note_less(file, owner, |it| it.cut_out(&range));
             let change = Change::Unlock { ino: file.ino, owner, range: range.clone() };
             let order = Order { only_under: held_under, ..Order::new(file.ino.shard(), change, Vec::new()) };
             unlocked = Box::pin(self.session.submit(order)).await.outcome.map(drop);

@@ -56,6 +56,8 @@ pub struct KeepingKernel {
     /// By thread. Any other cannot be seen.
     pub lineages: Rc<RefCell<BTreeMap<u32, Lineage>>>,
     pub looks: Cell<usize>,
+    /// Each note that has been written for a successor, in order.
+    pub notes: RefCell<Vec<larkfs_fs::Note>>,
     /// How long a look waits for its turn.
     pub look_time: Cell<Duration>,
     /// What each process has mapped. With `None`, the look never ends.
@@ -80,6 +82,7 @@ impl KeepingKernel {
             known_by_notice: Cell::default(),
             writing_until,
             lineages: Rc::default(),
+            notes: RefCell::default(),
             looks: Cell::default(),
             look_time: Cell::default(),
             maps: RefCell::default(),
@@ -135,6 +138,11 @@ async fn write_back(client: Client, kept: Rc<RefCell<Kept>>, ino: Ino) {
 }
 
 impl Kernel for KeepingKernel {
+    fn keep(&self, note: larkfs_fs::Note) -> Option<Box<dyn std::any::Any>> {
+        self.notes.borrow_mut().push(note);
+        Some(Box::new(()))
+    }
+
     fn grow(&self, _: Ino, _: u64, known: Option<Attr>) -> Forgetting {
         self.known_by_notice.set(known);
         let Some(time) = self.growing_time.get() else { return async {}.boxed_local() };

@@ -281,3 +281,19 @@ fn a_lock_that_is_lost_after_its_close_fails_only_descriptors_that_were_open_und
         }
     }
 }
+
+/// N1155. A crash can come after any note, and a successor that asks for more than the manager has is refused all.
+#[test]
+fn an_unlock_never_notes_the_range_that_it_has_given_up() {
+    let (_world, ws) = cluster(1, 3);
+    let ino = ws[0].save(Ino::ROOT, "db", Bytes::new());
+    let byte = |at: u64| Lock { range: at..at + 1, ..whole(LockFamily::Fcntl, 1, true) };
+    let (handle, second) = (locked(&ws[1], ino, byte(1000)), byte(5));
+    ws[1].run(async move |fs| fs.lock(handle, second, true).await).unwrap();
+    let has_noted_it = || {
+        ws[1].kernel.notes.take().iter().any(|it| matches!(it, larkfs_fs::Note::Lock { range: (5, 6), .. }))
+    };
+    assert!(has_noted_it());
+    ws[1].run(async move |fs| fs.unlock(handle, byte(5).owner, 5..6).await).unwrap();
+    assert!(!has_noted_it());
+}
